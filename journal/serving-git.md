@@ -65,8 +65,9 @@ A reverse switch would reopen "switched for good", which the takeover relies on 
 
 - That commits without git's ids were a corner that could be refused. Every commit that 0.3 made is one, and so is every commit during a rolling upgrade, and each would keep git from its branch for good. Twins became part of the first version.
 - That the marks of git's use could go with the obstacle `git`. A switch also needs them to look for refs that only git lists, and a sealed read to know that `main` may have gone back.
+- That to delete a ref which is not there is an error. Git's own server says `ok`, and the recorder's pushes, which delete at random, found the difference.
 - That a writer's fetch shows their token. Git sends it only after a 401, so in a public repository everybody is a stranger.
 
 ## Where it stands
 
-67 of the 68 checks hold, and the one for `export` does too. The other expects a 404 for a pruned file, which is a 410 by design. `a_pruned_history_is_cloned_and_pushed_to_but_not_tagged` covers the rest of it.
+67 of the 68 checks hold, and the one for `export` does too, on one node and on two gateways with etcd and their own disks. The other expects a 404 for a pruned file, which is a 410 by design. `a_pruned_history_is_cloned_and_pushed_to_but_not_tagged` covers the rest of it.

@@ -28,6 +28,8 @@ const MOST_PUSHED_OBJECTS: u32 = 2_000_000;
 const MOST_PUSHED_WORK_BYTES: u64 = 32 << 30;
 /// A push is indexed in steps of so much work, so that it ends with its request.
 const STEP_BYTES: u64 = 64 << 20;
+/// Zlib does no better.
+const MOST_EXPANSION: u64 = 1032;
 const INDEX_ENTRY_BYTES: usize = 256;
 const CACHE_BYTES: usize = 16 << 20;
 /// A longer pack is kept in a file.
@@ -232,6 +234,12 @@ impl Pack {
     fn decode(&mut self, offset: u64) -> Result<Decoded> {
         let Self { file, objects, inflate, bases, outside, outside_bytes, .. } = self;
         let entry = file.entry(offset).map_err(Error::malformed)?;
+        // Room is taken for the length that it claims.
+        if entry.decompressed_size / MOST_EXPANSION
+            > (file.pack_end() as u64).saturating_sub(offset)
+        {
+            return Err(Error::malformed("an object claims more bytes than its pack could hold"));
+        }
         let (lacking, failure, spooled) =
             (Cell::new(None), Cell::new(None), RefCell::new(outside_bytes));
         let base = |id: &gix_hash::oid, out: &mut Vec<u8>| {

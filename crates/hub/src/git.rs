@@ -93,14 +93,21 @@ impl Hub {
         let refs = self.git_refs(repository).await?;
         let (mut refusals, mut allowed, mut places) = (Vec::new(), Vec::new(), Vec::new());
         for (place, verdict) in refs.judge(&commands.updates).into_iter().enumerate() {
-            refusals
-                .push(verdict.map(|it| (allowed.push(it), places.push(place))).err().map(words));
+            match verdict {
+                Ok(update) => {
+                    places.extend(update.is_some().then_some(place));
+                    allowed.extend(update);
+                    refusals.push(None);
+                }
+                Err(refusal) => refusals.push(Some(words(refusal))),
+            }
         }
-        if allowed.is_empty() || commands.is_atomic && allowed.len() < refusals.len() {
-            return Ok(refusals
-                .into_iter()
-                .map(|it| it.or(Some("another ref was refused".into())))
-                .collect());
+        if commands.is_atomic && refusals.iter().any(Option::is_some) {
+            places.into_iter().for_each(|it| refusals[it] = Some("another ref was refused".into()));
+            return Ok(refusals);
+        }
+        if allowed.is_empty() {
+            return Ok(refusals);
         }
         let stored = self.store_push(caller, repository, &refs, allowed, pack).await;
         let mut moves = self.explain_by_deletion(repository, stored).await?;

@@ -178,7 +178,7 @@ fn push_and_fetch(body: &[u8], request: Option<&[u8]>) -> Option<()> {
         let refs =
             async || Refs::new(catalog.git_refs(repository.id).await.unwrap().0, RefName::main());
         let before = refs().await;
-        let allowed = before.judge(&commands.updates).into_iter().flatten().collect();
+        let allowed = before.judge(&commands.updates).into_iter().flatten().flatten().collect();
         let mut push = Push::check(objects, allowed, pack.into()).await.ok()?;
         push.store().await.unwrap();
         catalog.move_git_refs(&repository, &push.moves(&before).await.unwrap()).await.ok()?;

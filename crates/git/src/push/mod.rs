@@ -38,8 +38,8 @@ pub struct Allowed {
 }
 
 impl Refs {
-    /// Judges each update by the refs alone.
-    pub fn judge(&self, updates: &[Update]) -> Vec<Result<Allowed>> {
+    /// Judges each update by the refs alone. The deletion of a ref that is not there needs nothing done.
+    pub fn judge(&self, updates: &[Update]) -> Vec<Result<Option<Allowed>>> {
         let known = BTreeMap::from_iter(self.all.iter().map(|it| (it.name.to_string(), it)));
         let (mut names, mut asked) = (BTreeSet::from_iter(known.keys().cloned()), BTreeSet::new());
         let judge = |Update { name: full, old, new }: &Update| {
@@ -51,9 +51,9 @@ impl Refs {
             } else if from.map(GitRef::id) != *old {
                 return Err(CatalogError::RefMoved(name).into());
             } else if from.is_some() {
-                return Ok(Allowed { name, from: from.cloned(), new: *new });
+                return Ok(Some(Allowed { name, from: from.cloned(), new: *new }));
             } else if new.is_none() {
-                "there is no such ref".to_owned()
+                return Ok(None);
             } else {
                 name.check()?;
                 let inner =
@@ -62,7 +62,7 @@ impl Refs {
                     Some(other) => format!("git cannot keep it beside {other}"),
                     None => {
                         names.insert(full.clone());
-                        return Ok(Allowed { name, from: None, new: *new });
+                        return Ok(Some(Allowed { name, from: None, new: *new }));
                     }
                 }
             };

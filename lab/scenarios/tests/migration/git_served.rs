@@ -186,7 +186,9 @@ async fn tags_branches_and_forced_pushes_go_both_ways() -> Result<()> {
     )?;
     ensure!(model.info("new").await?["sha"] == first);
 
-    clone.run("git reset -q --hard HEAD~").await?;
+    clone.run("git push -q origin :refs/heads/new :refs/tags/never").await?;
+    ensure!(status(model.info("new").await) == 404);
+    clone.run("git push -q origin :refs/heads/new; git reset -q --hard HEAD~").await?;
     ensure_head(model, &clone.push_note("other", "--force").await?, "other").await?;
     ensure_file(model, &first, NOTE, b"first").await?;
     ensure_refused(it.strangers_clone("").await?.push_note("bob", "").await, &["may not write"])
