@@ -54,4 +54,26 @@ Liveness is not a heartbeat. With 1,000 disks, one write each every five seconds
 
 ## The roofline
 
-`tessera-lab measure disk-server` sets the server against a thread that makes only the system calls.
+No server can do less than move the bytes between the disk and a socket. `tessera-lab measure disk-server` measures that floor, with one thread that makes only those system calls, beside the real server.
+The table has three runs of 1 GB with 8 calls at once, on ext4 on a virtual disk, over loopback. The server was a release build without link-time optimisation across crates.
+**The machine was overloaded,** with a load of 75 to 105 on 32 cores, and the benchmark ran at a higher priority. The floor itself varied by a factor of two or three between the two sets, so read only the ratios.
+
+| Core seconds for a GB | First build | Its floor | With fewer checksums | Its floor | Distance now |
+|---|---|---|---|---|---|
+| Write, 8 MiB | 1.60, 1.34, 1.21 | 0.38, 0.37, 0.33 | 1.28, 1.33, 1.05 | 0.40, 0.40, 0.39 | 2.7 to 3.4 times |
+| Read, 64 KiB | 2.88, 2.59, 2.65 | 1.12, 1.02, 1.14 | 3.37, 3.45, 2.92 | 1.17, 1.17, 1.13 | 2.6 to 2.9 |
+| Read, 1 MiB | 0.73, 0.63, 0.67 | 0.43, 0.21, 0.35 | 0.75, 0.69, 0.71 | 0.55, 0.49, 0.40 | 1.3 to 1.8 |
+| Read, 4 MiB | 0.48, 0.48, 0.46 | 0.21, 0.17, 0.31 | 0.50, 0.55, 0.55 | 0.51, 0.48, 0.42 | 1.0 to 1.3 |
+
+No byte of an object was left in the kernel's cache in any run.
+
+A profile of the first build in the main job had a fifth of the server's time in checksums. A write made four passes: the writer's checksum and the frames', each on arrival and again on reading back. A read made two, for the frames and for the wire.
+Now the object's checksum is made from the frames' own, and the wire leaves a read to its reader, who checks each chunk anyway. That halves the passes, and spares the node one.
+**These runs do not show a gain from it.** The sets were twenty minutes apart, were not alternated, and the noise is larger than the tenth that the profile promises.
+
+What is left, by reasoning and one short profile:
+
+- A write is also read back, which the floor is not, and is copied once into aligned memory. Receiving it straight into frames would save that copy.
+- A short read costs about 120 µs more than its system calls. It opens its file, and goes to a blocking thread and back. `io_uring` and a cache of open files would save most of that.
+
+Neither was built. In one run of the main job at 30 Gb/s, the disk servers took 2.7 cores, beside 15.1 for the nodes and 3.6 for etcd.

@@ -166,6 +166,11 @@ pub(super) fn summary(status: &Status) -> Vec<(&'static str, String)> {
         ("Logs", format!("on {places} of {wanted_places} disks")),
         ("Copying", copying),
     ];
+    if *places < tessera_disk::COPIES {
+        let fix = "too few of the logs' disks answer; if they are gone for good, see \"When over two \
+                   of the logs' disks are lost\" in docs/backup.md";
+        lines.push(format!("HELD UP    {fix}"));
+    }
     lines.extend(problem(status).map(|it| ("HELD UP", it.to_string())));
     lines
 }
