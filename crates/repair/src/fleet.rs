@@ -33,6 +33,10 @@ impl Fleet {
         self.disks.get(&id)
     }
 
+    pub(crate) fn all(&self) -> impl Iterator<Item = &DiskRecord> {
+        self.disks.values()
+    }
+
     /// All that have not been given up.
     pub(crate) fn members(&self) -> impl Iterator<Item = &DiskRecord> + Clone {
         self.disks.values().filter(|it| it.state != DiskState::GivenUp)

@@ -31,7 +31,7 @@ pub enum Order {
 pub async fn obey(metadata: &Metadata, order: &Order) -> Result<Vec<DiskId>> {
     let fleet = Fleet::read(metadata).await?;
     let (Order::Drain { disks } | Order::Activate { disks } | Order::GiveUp { disks, .. }) = order;
-    let disks = find(&fleet, disks)?;
+    let disks = find(&fleet, disks, !matches!(order, Order::Activate { .. }))?;
     let state = match order {
         Order::Activate { .. } => DiskState::Active,
         Order::Drain { .. } => check_drain(&fleet, &disks).map(|()| DiskState::Draining)?,
@@ -51,14 +51,15 @@ pub async fn obey(metadata: &Metadata, order: &Order) -> Result<Vec<DiskId>> {
     Ok(disks.into_iter().collect())
 }
 
-fn find(fleet: &Fleet, names: &[String]) -> Result<BTreeSet<DiskId>> {
+/// An order that ends in giving up may be repeated, so it can name disks that have been already.
+fn find(fleet: &Fleet, names: &[String], may_be_gone: bool) -> Result<BTreeSet<DiskId>> {
     let mut found = BTreeSet::new();
     for name in names.iter().map(|it| it.trim()) {
         let is_named = |it: &&DiskRecord| {
             name.parse() == Ok(it.id) || !name.is_empty() && it.site.machine == name
         };
         let named = Vec::from_iter(fleet.members().filter(is_named).map(|it| it.id));
-        if named.is_empty() {
+        if named.is_empty() && !(may_be_gone && fleet.all().any(|it| is_named(&it))) {
             return Err(Error::invalid(format!(
                 "no disk or machine is called {name:?}; see `tessera disks list`"
             )));

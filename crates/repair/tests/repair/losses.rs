@@ -245,7 +245,13 @@ fn giving_up_the_last_holder_takes_a_further_word_and_its_return_still_helps() {
         assert_eq!(cluster.status().await.survey.no_copy, 1);
         let refusal = cluster.order(give_up(&["m0", "m1", "m2"], false)).await.unwrap_err();
         assert!(refusal.to_string().contains("--lose-data"));
-        cluster.order(give_up(&["m0", "m1", "m2"], true)).await.unwrap();
+        let given_up = cluster.order(give_up(&["m0", "m1", "m2"], true)).await.unwrap();
+        // Its answer may be lost, so it can be repeated.
+        assert_eq!(
+            cluster.order(give_up(&["m0", &given_up[1].to_string()], false)).await,
+            Ok(vec![])
+        );
+        assert!(cluster.order(Order::Activate { disks: vec!["m0".into()] }).await.is_err());
         sleep(AFTER).await;
         assert_eq!(cluster.status().await.survey.short_of_copies, 0);
         cluster.start(0, cluster.bucket(0)).await;

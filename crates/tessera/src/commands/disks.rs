@@ -169,7 +169,7 @@ pub(super) fn summary(status: &Status) -> Vec<(&'static str, String)> {
     if *places < tessera_disk::COPIES {
         let fix = "too few of the logs' disks answer; if they are gone for good, see \"When over two \
                    of the logs' disks are lost\" in docs/backup.md";
-        lines.push(format!("HELD UP    {fix}"));
+        lines.push(("HELD UP", fix.into()));
     }
     lines.extend(problem(status).map(|it| ("HELD UP", it.to_string())));
     lines
