@@ -76,6 +76,10 @@ impl Client {
             }
             found => (found?, false),
         };
+        if theirs.is_public().await? && !ours.is_public().await? {
+            let advice = "it is private here, and anyone can read it on the other server. Make it private there";
+            return Err(Error::NotExported(advice.into()));
+        }
         let moves = wanted.moves_from(&found);
         // A server may begin a repository with a commit of its own.
         if !(is_new || export.is_forced) {
@@ -154,6 +158,18 @@ impl Side {
         url.set_username("").map_err(|()| malformed())?;
         let settings = Settings { url: url.into(), token: export.token.clone(), ..ours.clone() };
         Ok(Self { client: Client::new(settings)?, repository, user })
+    }
+
+    /// Whether git can read it without a token.
+    async fn is_public(&self) -> Result<bool> {
+        let client = Client::new(Settings { token: None, ..self.client.settings().clone() })?;
+        match (Self { client, repository: self.repository.clone(), user: String::new() })
+            .refs()
+            .await
+        {
+            Err(error) if matches!(error.status(), Some(401 | 403 | 404)) => Ok(false),
+            listed => listed.map(|_| true),
+        }
     }
 
     /// The URL of one of git's routes.

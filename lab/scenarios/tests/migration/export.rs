@@ -74,3 +74,15 @@ async fn an_export_drops_no_commit_that_only_the_other_server_has_unless_it_is_f
     export(&world.gateway, &[ID, "--to", &to, "--force"]).await?;
     ensure_head(&direct, &ours, "ours").await
 }
+
+#[tokio::test]
+async fn an_export_does_not_publish_a_repository_that_was_hidden_since_its_switch() -> Result<()> {
+    let (world, _liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let (model, to) = (world.model(ID), format!("{}/{ID}", world.legacy.url));
+    let hiding = model.client().request(reqwest::Method::PUT, &model.api("settings"));
+    hiding.json(&serde_json::json!({ "private": true })).send().await?.error_for_status()?;
+    write_note(&model, "secret").await?;
+    ensure_refused(export(&world.gateway, &[ID, "--to", &to, "--force"]).await, &["private here"])?;
+    ensure_file(&world.direct(ID), "main", NOTE, b"first").await
+}
