@@ -54,7 +54,8 @@ class Holders:
     def await_repair(self, lost: list[str] | None = None) -> None:
         def is_repaired() -> bool:
             listed = self.listed()
-            return listed.get("short_of_copies") == 0 and not any(it["volumes"] for it in listed["disks"] if it["id"] in (lost or []))
+            is_whole = listed.get("short_of_copies") == 0 and listed["places"] == listed["wanted_places"]
+            return is_whole and not any(it["volumes"] or it["is_place"] for it in listed["disks"] if it["id"] in (lost or []))
 
         time.sleep(REPAIR_AFTER + SLACK)
         until("the disks are repaired", is_repaired, 150, pause=0.5)

@@ -1,4 +1,4 @@
-"""Owners push with git through the gateways, forced and not, while their repositories switch and nodes are struck (P59).
+"""Owners push with git through the gateways, forced and not, across their switches, while nodes are struck (P59, P124).
 
 Each branch and tag is judged as a key whose value is a commit.
 """
@@ -21,7 +21,8 @@ class Clone:
     """An owner's copy of one repository."""
 
     def __init__(self, owner: Owner, repo: str, folder: str):
-        self.owner, self.repo, self.folder, self.is_turned_away = owner, repo, folder, False
+        self.owner, self.repo, self.folder, self.is_left_alone = owner, repo, folder, False
+        self.commits_at_switch = 0
         self.first_name, self.last_asked_name, self.has_unanswered_push = repo, repo, False
         os.makedirs(folder)
         self.git("clone", "-q", f"{owner.hub}/{repo}", ".")
@@ -57,7 +58,7 @@ class Clone:
                 with owner.op("commit", repo=self.repo, commit=commit, changes={path: file.etag}, status=200):
                     owner.saved.append(saved := Saved(owner.holders[self.repo], commit, commit, path, file))
                 owner.read(saved)
-        self.read_refs(owner)
+        self.read_refs(owner) if rng.random() < 0.5 else self.list_refs()
 
     def rename(self, name: str) -> None:
         """After a failure she leaves the repository alone, and its old name must still lead to it."""
@@ -68,7 +69,7 @@ class Clone:
             owner.holders[name] = owner.holders.pop(self.repo)
             owner.names[owner.holders[name]] = self.repo = name
         else:
-            self.is_turned_away = True
+            self.is_left_alone = True
 
     def commit(self, parent: str, path: str, file: File) -> str:
         self.git("checkout", "-q", "--detach", parent)
@@ -87,11 +88,30 @@ class Clone:
                 entry.update(tolerated=[0])
             elif done.returncode and "has moved to new storage" in done.stderr:
                 entry.update(status=410, tolerated=[410])
-                self.is_turned_away = True
         self.has_unanswered_push |= entry["status"] == 0
         if not done.returncode:
             self.heads[ref] = commit or ""
         return not done.returncode
+
+    def list_refs(self, source: str | None = None) -> None:
+        """As git sees them, at a gateway or in a clone."""
+        owner, keys = self.owner, [f"{self.first_name} {ref}" for ref in REFS]
+        with owner.op("key-list", repo=self.repo, watched=keys) as entry:
+            protocol = f"protocol.version={owner.rng.choice([0, 2])}"
+            done = self.git("-c", protocol, "ls-remote", source or f"{owner.gateway()}/{self.repo}", *REFS, check=False)
+            entry.update(status=0 if done.returncode else 200, error=done.stderr[-400:])
+            if "has moved to new storage" in done.stderr:
+                entry.update(status=410, tolerated=[410])
+            elif not done.returncode:
+                entry["found"] = sorted((f"{self.first_name} {ref}", commit) for commit, ref in map(str.split, done.stdout.splitlines()))
+
+    def mirror(self, stage: Any) -> None:
+        """A new clone must be whole by git's own check, and its refs are judged like any others."""
+        url, folder = f"{self.owner.gateway()}/{self.repo}", f"{self.folder}.mirror"
+        steps = [("clone", "-q", "--mirror", url, folder), ("-C", folder, "fsck", "--strict")]
+        failures = [done.stderr[-400:] for step in steps if (done := self.git(*step, check=False)).returncode]
+        stage.measure("P124", f"the number of steps of a clone that failed ({failures})", len(failures), most=0)
+        self.list_refs(folder)
 
     def read_refs(self, reader: Owner) -> None:
         with reader.op("key-list", repo=self.repo, watched=[f"{self.first_name} {ref}" for ref in REFS]) as entry:
@@ -119,9 +139,9 @@ def play(stage: Any) -> None:
     with stage.meanwhile(strike_a_node, stage.sweep):
         stage.together(functools.partial(push_through_switches, stage), clones)
     stage.measure("P59", "the pushes that were acknowledged", sum(len(clone.commits) for clone in sum(clones, [])), least=80)
-    stage.measure("P59", "the repositories that switched under pushes", sum(it.is_turned_away for it in sum(clones, [])), least=8)
+    crossed = sum(0 < it.commits_at_switch < len(it.commits) for it in sum(clones, []))
+    stage.measure("P59", "the repositories that took pushes both before and after their switch", crossed, least=8)
 
-    stage.command("migrate", "waive", "*", "git")
     stage.start_migration()
     stage.command("migrate", "wait", "--timeout", "30s")
     for clone in sum(clones, []):
@@ -137,6 +157,7 @@ def play(stage: Any) -> None:
     stage.restart(stage.estate.nodes)
     for clone in sum(clones, []):
         clone.read_refs(clone.owner)
+        clone.mirror(stage)
     for owner in owners:
         owner.read_all(last=True)
     stage.read_back_load()
@@ -148,11 +169,12 @@ def push_through_switches(stage: Any, clones: list[Clone]) -> None:
 
         def order(clone: Clone = clone) -> None:
             clone.read_refs(reader)
-            if len(clone.commits) > 6:
-                stage.command("migrate", "waive", f"models/{clone.repo}", "git", limit=8)
+            if len(clone.commits) > 6 and not clone.commits_at_switch:
                 stage.command("migrate", "start", "--repository", f"models/{clone.repo}", limit=8)
+                if stage.command("migrate", "status", f"models/{clone.repo}", limit=8)["result"].get("stage") == "switched":
+                    clone.commits_at_switch = len(clone.commits)
 
         with stage.meanwhile(order):
             for _ in range(40):
-                if not clone.is_turned_away:
+                if not clone.is_left_alone:
                     clone.step()

@@ -28,7 +28,7 @@ pub(super) fn another<'a>(stage: &'a Stage, member: &Member, random: &mut StdRng
     others.choose(random).expect("there are several")
 }
 
-/// Returns once the store says that every volume has all its copies.
+/// Returns once the store says that every volume has all its copies, and so have the logs.
 pub(crate) async fn await_repair(stage: &Stage) -> Result<()> {
     await_repair_of(stage, &[]).await
 }
@@ -36,7 +36,9 @@ pub(crate) async fn await_repair(stage: &Stage) -> Result<()> {
 async fn await_repair_of(stage: &Stage, lost: &[String]) -> Result<()> {
     let is_repaired = |list: &Value| {
         let mut lost = disks_in(list).filter(|it| lost.iter().any(|id| it["id"] == **id));
-        list["short_of_copies"] == 0 && lost.all(|it| it["volumes"] == 0)
+        list["short_of_copies"] == 0
+            && list["places"] == list["wanted_places"]
+            && lost.all(|it| it["volumes"] == 0 && it["is_place"] == false)
     };
     until(stage, &LIST, is_repaired).await.context("the disks were not repaired").map(drop)
 }
