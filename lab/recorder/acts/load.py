@@ -63,7 +63,7 @@ def restore(estate, operator, record, plan):
             if name.startswith("metadata.sqlite"):
                 os.remove(f"{store[1]}/{name}")
     elif estate.has_disks:  # into the groups that the disk servers know
-        store = estate.store
+        store = ["--data", f"{estate.folder}/restored", *estate.store]
         empty_etcd(estate)
         together(record, [functools.partial(estate.start, member) for member in estate.named("etcd")])
     else:  # into SQLite, over the same buckets
