@@ -6,7 +6,7 @@ from typing import Any
 
 from programs import TOOLS
 
-FIRST_PORT = 7200
+FIRST_PORT = 2000  # below every block that a cluster can get
 
 
 class Group:

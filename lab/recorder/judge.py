@@ -80,6 +80,11 @@ def original(recipe):
 
 
 @functools.cache
+def size_of(recipe):
+    return len(original(recipe))
+
+
+@functools.cache
 def digest_of(recipe, first, length):
     return content.digest(original(recipe)[first:first + length])
 

@@ -2,7 +2,7 @@
 import collections
 import json
 
-from judge import Judge, digest_of, may_have_acted, ok, original, refused
+from judge import Judge, digest_of, may_have_acted, ok, refused, size_of
 from keys import Keys
 
 THERE, GONE = "there", "gone"
@@ -121,7 +121,7 @@ class Ledger(Judge):
         self.counts["P38 objects damaged"] = len(self.by_op["damage"])
         for e in self.by_op["read"]:
             recipe = recipes[e["etag"]]
-            if ok(e) and (e["digest"] != digest_of(recipe, 0, e["length"]) or (e["whole"] and e["length"] != len(original(recipe)))):
+            if ok(e) and (e["digest"] != digest_of(recipe, 0, e["length"]) or (e["whole"] and e["length"] != size_of(recipe))):
                 self.breach(e["promise"], e, "these are not the bytes that were saved")
             elif e["status"] != 404 and not e.get("whole") and (harm := next((d for d in self.by_op["damage"] if d["t1"] < e["t1"] and d["family"] == recipe[0]), None)):
                 self.allow(e)

@@ -9,7 +9,7 @@ from disks import flip_bits
 from estate import until
 from holders import Holders
 
-CLONES_PORT = 7200
+CLONES_PORT = 7060
 
 
 def play(stage: Any) -> None:

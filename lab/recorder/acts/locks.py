@@ -14,7 +14,7 @@ from wire import send
 
 KEY, DELETE_KEY = DISK_KEYS
 WRONG = "a-key-that-is-long-enough-and-mistyped"
-PORT = 7200
+PORT = 7060
 
 
 def play(stage: Any) -> None:
