@@ -50,7 +50,7 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
          "impostors": {"P120 saved files read": 300, "P120 amounts judged": 6},
          "absentees": {"P121 saved files read": 300, "P121 amounts judged": 4, "P20 removed files refused": 10},
          "locks": {"P122 saved files read": 100, "P122 amounts judged": 8, "P122 runs of disk serve judged": 2},
-         "shortages": {"P123 saved files read": 30, "P123 amounts judged": 2, "refusals that were fair": 3},
+         "shortages": {"P123 saved files read": 30, "P123 amounts judged": 3, "refusals that were fair": 3},
          "space": {"P36 amounts judged": 4, "P36 saved files read": 10}}
 
 

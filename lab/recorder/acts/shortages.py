@@ -23,6 +23,9 @@ def play(stage: Any) -> None:
         stage.together(estate.kill, down)
         saves = sum(bool(owner.save(repo, owner.weights())) for _ in range(2))
         stage.measure("P123", "the uploads that were acknowledged with two machines up", saves, most=0)
+        left = [it for it, key in zip(holders.keeper.saved, holders.keys, strict=True) if set(holders.cell.holders_of(key)) - set(down)]
+        unread = sum(holders.keeper.read(saved) != 200 for saved in left)
+        stage.measure("P123", "the files that have a disk left, and could not be read", unread, most=0)
         stage.together(estate.start, down)
         holders.await_repair()
     assert owner.save(repo, owner.weights())
