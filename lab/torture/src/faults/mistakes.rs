@@ -2,8 +2,9 @@
 //!
 //! The store may refuse any of it. It must lose nothing, which the history and the audit show.
 
-use std::fs;
-use std::os::unix::fs::symlink;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -95,7 +96,14 @@ pub(super) async fn restore_cluster(stage: &Stage) -> Result<()> {
     for (cell, settings) in cells.iter_mut().enumerate() {
         settings.retired = stage.is_destroyed(super::cells::members(stage, cell)?[0]);
     }
-    fs::write(&config, cluster.node_configuration(cells)?)?;
+    let keys = cluster.disk_keys().into_iter().filter(|_| !cluster.disk_servers().is_empty());
+    let keys = keys.map(|(name, key)| {
+        let file = stage.control_file(nodes[0], name);
+        let mut secret = File::options().create(true).truncate(true).write(true).mode(0o600).open(&file)?;
+        secret.write_all(key.as_bytes())?;
+        Ok(format!("{}_file = {file:?}\n", name.trim_start_matches("TESSERA_").to_lowercase()))
+    });
+    fs::write(&config, keys.collect::<Result<String>>()? + &cluster.node_configuration(cells)?)?;
     let [file, config] = [file, config].map(|path| path.display().to_string());
     let operator = Operator { admin_url: String::new(), token: ADMIN_TOKEN.into() };
 
@@ -107,6 +115,9 @@ pub(super) async fn restore_cluster(stage: &Stage) -> Result<()> {
     }
     cluster.found_etcd_groups()?;
     stage.revive(&members).await?;
+    let disk_servers = stage.with_role(Role::Disk);
+    stage.kill(&disk_servers).await?;
+    stage.revive(&disk_servers).await?;
     operator.run(&["backup", "restore", &file, "--config", &config]).await?;
     operator.run(&["backup", "release", "--config", &config]).await?;
     stage.revive(&nodes).await?;
