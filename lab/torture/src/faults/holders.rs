@@ -7,16 +7,16 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lab_cluster::{Launch, free_address};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use serde_json::Value;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::disk;
-use super::orders::until;
+use super::orders::{COPYING_PATIENCE, try_each_node, until};
 use crate::settings::REPAIR_AFTER;
 use crate::stage::{Member, Role, Stage};
 
@@ -84,9 +84,21 @@ pub(super) async fn lose_two(
     stage.revive(&members).await?;
     // A volume that has lost both waits for the operator's word that they will not return.
     for id in &lost {
-        until(stage, &["disks", "give-up", id, "--yes"], |_| true).await?;
+        give_up(stage, id).await?;
     }
     await_repair_of(stage, &lost).await
+}
+
+/// An order may take effect although its node is struck before it answers, so the list decides.
+async fn give_up(stage: &Stage, id: &str) -> Result<()> {
+    let deadline = Instant::now() + COPYING_PATIENCE;
+    loop {
+        let outcome = try_each_node(stage, &["disks", "give-up", id, "--yes"]).await;
+        if disks_in(&until(stage, &LIST, |_| true).await?).all(|it| it["id"] != id) {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "disk {id} cannot be given up: {outcome:?}");
+    }
 }
 
 /// Returns the ids that are gone.

@@ -12,7 +12,7 @@ use crate::stage::Stage;
 /// For one command, at a node that may be frozen.
 const COMMAND_PATIENCE: Duration = Duration::from_secs(5);
 /// For all the copying that a change calls for.
-const COPYING_PATIENCE: Duration = Duration::from_secs(180);
+pub(super) const COPYING_PATIENCE: Duration = Duration::from_secs(180);
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// Repeats `tessera COMMAND` until it succeeds, and its answer `is_done`. Returns that answer.
