@@ -99,7 +99,8 @@ pub(super) async fn restore_cluster(stage: &Stage) -> Result<()> {
     let keys = cluster.disk_keys().into_iter().filter(|_| !cluster.disk_servers().is_empty());
     let keys = keys.map(|(name, key)| {
         let file = stage.control_file(nodes[0], name);
-        let mut secret = File::options().create(true).truncate(true).write(true).mode(0o600).open(&file)?;
+        let mut secret =
+            File::options().create(true).truncate(true).write(true).mode(0o600).open(&file)?;
         secret.write_all(key.as_bytes())?;
         Ok(format!("{}_file = {file:?}\n", name.trim_start_matches("TESSERA_").to_lowercase()))
     });
