@@ -32,6 +32,22 @@ Both targets were missed.
 A repository of six checkpoints of 38 MB takes 89 commits in the simulation, or 14.8 for each file: 32 hints, 31 of the store's protocol, 22 for the repository and its jobs, and 4 for the listing of the hub.
 That run has no limit on the rate, and ends before any lease is renewed.
 
+## Fewer hints were tried
+
+Hints are the largest part of a file's commits. An import looks hints up twice as densely as a file is sampled, and claims every chunk that it does not find, so it writes more hints than a push.
+[Claiming only the file's own samples](trials/fewer-claims.patch) cut the hints of those six checkpoints from 32 to 24, and their commits from 89 to 81. But forks that were copied together then shared less:
+
+| Stored bytes as a multiple of exact deduplication's | As it is | With fewer claims |
+|---|---|---|
+| Forks | 1.052, 1.027, 1.012, 1.047, 1.045 | 1.044, 1.051, 1.057, 1.091, 1.053 |
+| Siblings | 1.006, 1.060, 1.006, 1.061, 1.000 | 1.080, 1.016, 1.063, 1.015, 1.031 |
+
+That is `measure migration-dedup --size 32MB --models 3 --versions 5`, with both unoptimised builds side by side on an overloaded machine. The target is 1.05, which forks then missed in four runs of five, so it was left out.
+A file of real size samples at the thinnest rate nearly throughout, where the two are the same.
+
+Gathering many files' hints was not built. They fall evenly into 4,096 partitions, so a node's few dozen a second would almost never share a commit, and a claim is useless if it is late.
+Keeping all hints in a few partitions would let them share, but changes where they are stored.
+
 ## What was not built
 
 - **Leases that a worker's heartbeat renews.** They would save the three renewals and most of the notices. But a job would then be due when its worker leaves the list of nodes, and somebody would have to find
