@@ -69,8 +69,11 @@ once for each gateway and each commit. It is spared if a listing of the hub has 
 
 `bench --cluster --gbps 0.5 --estate 1GB --seconds 30 --nodes 8 --etcd-groups 4 --etcd-delay 8ms` ran twice with one seed, on unoptimised builds and an overloaded machine. So only its counts mean anything.
 Both builds had the guide, the verdict, the memo and the new tokens. Short pulls made 3.7 trips in the mean, and 4.0 in the second run, with 9 at most in both. The first build also [kept Xet from small files](client-requests.md).
-Before all of this, another shape of the benchmark had counted 4.0, with 14 to 33 at most. **So the longest chains are gone, and the targets of 3 and 8 are missed.**
+Before all of this, another shape of the benchmark had counted 4.0, with 14 to 33 at most.
 These runs are colder than the main job, with 72 pulls over eight nodes. Of their ranges, 14 in 32 were of repositories that had not switched, and 9 of the second run's 14 late pulls were those.
+
+Three release runs of `8f6a1fc8` on own disks, at 20 Gb/s on one machine, counted 2.5 trips in the mean, and 10 to 19 at most. Few nodes meet each repository sooner.
+**So the mean of 3 is met only on few nodes, and the limit of 8 is missed everywhere.** In those runs nine late pulls in ten still lost most in waiting for etcd, whose p99 was 100 to 850 ms against a median of 3.
 
 ## What is left
 

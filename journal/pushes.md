@@ -122,6 +122,7 @@ The targets are 21 and 23. What each change spares is counted from `measure meta
 The simulation's push names no client, so its budget had not noticed. In one late push of that run the commit waited 324 ms for the metadata. Before the switch the log is still the legacy hub's, and is one request.
 
 With the same seed afterwards, and other work in between, they made **19.0 and 21.0** trips, and 21 at most. Pushes before the switch went from 28.4 to 23.8.
+Release runs of `8f6a1fc8` at 20 Gb/s, on own disks, counted 19.5 by Xet, but 24 to 28 for whole files, which misses the target. We did not trace why.
 The targets for calls are still missed: `measure metadata-calls --sizes 5MB` counts 23 and 33, against 21 and 28. A commit now also reads git's objects.
 
 | Not built | Would spare | Why |
