@@ -1,9 +1,9 @@
 //! Commits as they are stored, and walking through them.
 //!
 //! A commit's *history* is the commit and all its ancestors, in the order in which clients see
-//! them. For a commit with one parent, that is the commit and then its parent's history. Tessera
-//! makes no other kind, but it imports merges, and each of those records the order that the legacy
-//! hub gave. `journal/real-hubs.md` says why that order is stored and not worked out.
+//! them. For a commit with one parent, that is the commit and then its parent's history. The API
+//! makes no other kind. A merge is imported or pushed, and records the order that the legacy hub or git
+//! gives. `journal/real-hubs.md` says why that order is stored and not worked out.
 
 use std::collections::BTreeSet;
 use std::fmt;
