@@ -392,3 +392,41 @@ async fn a_history_from_a_hub_without_git_gets_twins_that_every_gateway_agrees_o
     ensure!(second.run("git pull -q --ff-only; git rev-parse HEAD").await? == pushed);
     world.gateway.operator.run(&["check"]).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_pull_writes_none_of_gits_own_files() -> Result<()> {
+    // This is `.git` on a disk of Windows. A gateway refuses it in a new commit, but a hub may have let it in.
+    let (world, path, folder) = (World::start().await?, "GIT~1/config", tempfile::tempdir()?);
+    let model = world.old_model(ID).await?;
+    world.direct(ID).commit("main", &[Edit::Inline(path, b"hostile")]).await?;
+    switch_with_the_word(&world).await?;
+    ensure_file(&model, "main", path, b"hostile").await?;
+
+    std::fs::create_dir(folder.path().join("GIT~1"))?;
+    std::fs::write(folder.path().join(path), b"hers")?;
+    let pull = async |paths: &[&str]| {
+        let mut command = tokio::process::Command::new(lab_cluster::binary("tessera")?);
+        command
+            .args(["pull", ID, "--url", &world.gateway.url])
+            .args(paths)
+            .arg("--to")
+            .arg(folder.path());
+        anyhow::Ok(
+            command.env("TESSERA_TOKEN", ADA).env("XDG_CACHE_HOME", folder.path()).output().await?,
+        )
+    };
+    let all = pull(&[]).await?;
+    ensure!(
+        all.status.code() == Some(2) && String::from_utf8(all.stderr)?.contains("Git's own files")
+    );
+    ensure!(pull(&[NOTE]).await?.status.success());
+    ensure!(std::fs::read(folder.path().join(path))? == b"hers");
+
+    // Git is not shown it, and it can be deleted.
+    let clone = Checkout::of(&world, ID, ADA).await?;
+    clone.run(&format!("{IS_SOUND}; test ! -e GIT~1")).await?;
+    let deleted = model.commit("main", &[Edit::Delete(path)]).await?;
+    ensure!(status(model.resolve("main", path).await) == 404);
+    ensure!(clone.run("git pull -q --ff-only; git rev-parse HEAD").await? == deleted);
+    Ok(())
+}

@@ -181,16 +181,6 @@ async fn a_push_commits_no_checkpoint_that_has_just_been_opened_but_does_an_empt
 }
 
 #[tokio::test]
-async fn a_pull_writes_none_of_gits_own_files() -> Result<()> {
-    // A gateway refuses `.git` itself, but this is the same folder on a disk of Windows.
-    let desk = Desk::with_files(&[("GIT~1/config", b"hostile"), ("notes.txt", b"honest")]).await?;
-    desk.write("in/GIT~1/config", b"hers")?;
-    desk.fails("pull --to in", 2, "Git's own files").await?;
-    desk.run("pull notes.txt --to in").await?;
-    desk.holds("in/GIT~1/config", b"hers")
-}
-
-#[tokio::test]
 #[allow(unsafe_code, reason = "no safe call maps a file")]
 async fn a_push_commits_nothing_while_a_writer_has_only_a_mapping() -> Result<()> {
     let desk = Desk::new().await?;
