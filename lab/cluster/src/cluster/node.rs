@@ -66,6 +66,13 @@ impl Cluster {
         if self.plan.has_disks() {
             launch = launch.envs(self.disk_keys());
         }
+        // On one machine, each disk server stands for another.
+        let beside = |disk: &&Daemon| disk.machine == daemon.machine;
+        if let [disk] =
+            Vec::from_iter(self.plan.with_role(Role::Disk).into_iter().filter(beside))[..]
+        {
+            launch = launch.env("TESSERA_MACHINE", &disk.name);
+        }
         // A variable and not a flag, since older builds are started in the same way.
         if number < self.plan.options.fronts {
             launch = launch.env("TESSERA_FRONT", "true");
