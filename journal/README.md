@@ -57,7 +57,7 @@ The testers and reviewers that these pages name are models.
 | | [Slow disks](slow-disks.md) | That a test which failed once was merely unlucky. |
 | | [Dedup answers that name no real pack](excerpts.md) | That concealing a pack's other chunks conceals its owner. |
 | | [Quotas and the audit log](quotas.md) | That a second parser sees the same request. |
-| | [Access](access.md), [our own client](client.md) | |
+| | [Access](access.md), [our own client](client.md), [patterns, deletions and many ranks](training-habits.md) | |
 | | [The client and the user's disk](local-files.md) | That a file which was right when we checked it is right when we finish. |
 | | [What people type, and defaults that did harm](typed-input.md) | That the case of a unit does not matter. |
 | | [Private URLs end with their token](urls-end-with-their-token.md), [blocking a file](blocks.md), [a purge takes only what was listed](unlisted-files.md) | |

@@ -21,6 +21,20 @@ pub enum Error {
     /// The path could lead out of its folder, or is not UTF-8.
     #[error("`{0}` cannot be a path in a repository: it must be UTF-8, relative and free of `..`")]
     Path(String),
+    /// A pattern for paths is malformed.
+    #[error("`{text}` is not a pattern: {reason}")]
+    Pattern {
+        /// As it was written.
+        text: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A push of one file has patterns, which choose among a folder's files.
+    #[error("{} is not a folder, so --include, --exclude and --delete do not apply", .0.display())]
+    NotAFolder(PathBuf),
+    /// The patterns leave nothing to transfer.
+    #[error("the patterns leave no file of `{0}`: each must match a whole path, as '*.json' does")]
+    NoMatch(String),
     /// Pulling the path would change what Git does in the destination.
     #[error("`{0}` would be one of Git's own files: name the other paths, and pull only those")]
     InsideGit(String),
@@ -112,7 +126,7 @@ pub enum Error {
     )]
     AlsoFolders(Vec<String>),
     /// Another process is pulling the same file.
-    #[error("another pull is writing {}: wait for it to end", .0.display())]
+    #[error("another pull is writing {}", .0.display())]
     Busy(PathBuf),
 }
 
@@ -123,11 +137,13 @@ impl Error {
             Self::Address(_)
             | Self::Name(_)
             | Self::Path(_)
+            | Self::Pattern { .. }
+            | Self::NotAFolder(_)
             | Self::InsideGit(_)
             | Self::AllIgnored(_)
             | Self::OutsideFolder(_)
             | Self::Refused(_) => ErrorKind::Invalid,
-            Self::NoFiles(_) => ErrorKind::NotFound,
+            Self::NoFiles(_) | Self::NoMatch(_) => ErrorKind::NotFound,
             Self::Answer { status, .. } => match status {
                 401 | 403 => ErrorKind::Denied,
                 404 | 410 => ErrorKind::NotFound,

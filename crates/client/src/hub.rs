@@ -140,6 +140,22 @@ impl Client {
         }
     }
 
+    /// Makes a branch at the revision `start`, and says whether it is new.
+    pub(crate) async fn create_branch(
+        &self,
+        repository: &Repository,
+        branch: &str,
+        start: &str,
+    ) -> Result<bool> {
+        let (transport, url) = (&self.transport, self.api_url(repository, &["branch", branch]));
+        let body = json!({ "startingPoint": start });
+        let attempt = || transport.send(transport.request(Method::POST, &url).json(&body));
+        match transport.retry("making the branch", attempt).await {
+            Err(error) if error.status() == Some(409) => Ok(false),
+            outcome => outcome.map(|_| true),
+        }
+    }
+
     /// The name of the default branch if `revision` is [`HEAD`], and otherwise `revision`.
     pub(crate) async fn spell_out(
         &self,

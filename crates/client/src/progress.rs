@@ -71,4 +71,10 @@ pub struct Summary {
     /// The paths that a push left out, as `.env` or by its folder's `.gitignore`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub ignored: Vec<String>,
+    /// The paths that a push deleted.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub deleted: Vec<String>,
+    /// The branch that a push had to make.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub new_branch: Option<String>,
 }

@@ -60,6 +60,11 @@ pub(crate) fn check_path(path: &str) -> Result<()> {
     is_plain.then_some(()).ok_or_else(|| Error::Path(path.to_owned()))
 }
 
+/// A path as a user typed it, without a leading `./`. The top folder, `.`, becomes empty.
+pub(crate) fn from_top(path: &str) -> &str {
+    if path == "." { "" } else { path.strip_prefix("./").unwrap_or(path) }
+}
+
 /// Refuses a path in Git's own folder, whose files name commands for Git to run. It covers the
 /// spellings that the disks of macOS and Windows take for `.git`, as Git does.
 pub(crate) fn check_outside_git(path: &str) -> Result<()> {

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tessera_chunking::Sha256;
 use tessera_runtime::compute;
 
-use super::partial::Partial;
+use super::partial::{Partial, Writer};
 use crate::stamp::Stamp;
 use crate::{Error, Result};
 
@@ -126,7 +126,7 @@ impl Target {
 
     /// Makes the folders that lead here, and opens the partial file.
     pub(super) fn open_partial(&self) -> Result<Partial> {
-        let Destination { top, partials, .. } = &*self.destination;
+        let top = &self.destination.top;
         // The user named the top, so that alone may be a link.
         fs::create_dir_all(top).map_err(Error::file(top))?;
         for (slash, _) in self.path.match_indices('/') {
@@ -137,7 +137,23 @@ impl Target {
                 made => made.map_err(Error::file(&folder))?,
             }
         }
-        Partial::open(top.join(&partials[&self.path]), &self.location)
+        let partial = Partial::open(self.partial_location(), &self.location)?;
+        // Another pull may have finished the file since we looked, and it is not to be fetched twice.
+        let file_id = |stamp: Option<Stamp>| stamp.map(|stamp| stamp.file_id);
+        let is_replaced = file_id(Stamp::at(&self.location)) != file_id(self.before);
+        if is_replaced && partial.is_locked && partial.length()? == 0 {
+            fs::remove_file(&partial.path).map_err(Error::file(&partial.path))?;
+            return Err(Error::Busy(self.location.clone()));
+        }
+        Ok(partial)
+    }
+
+    pub(super) fn writer(&self) -> Writer {
+        Writer::of(&self.partial_location())
+    }
+
+    fn partial_location(&self) -> PathBuf {
+        self.destination.top.join(&self.destination.partials[&self.path])
     }
 
     /// The same for a task, since opening may copy a large file.
@@ -195,6 +211,16 @@ mod tests {
         assert!(matches!(write(&destination, "./file", b"second"), Err(Error::SameFile(..))));
         assert_eq!(fs::read(folder.path().join("file")).unwrap(), b"first");
         assert!(destination.is_still_verified("file"));
+    }
+
+    #[test]
+    fn a_file_that_another_pull_has_just_finished_is_looked_at_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let [first, second] = [(); 2].map(|()| Destination::new(folder.path(), &["file"], &[]));
+        let late = second.target("file");
+        write(&first, "file", b"bytes").unwrap();
+        assert!(matches!(late.open_partial(), Err(Error::Busy(_))));
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     }
 
     #[test]

@@ -16,17 +16,20 @@ mod whole;
 use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::{Instant, sleep};
 
-use self::destination::Destination;
 pub(crate) use self::destination::PARTIAL_SUFFIX;
+use self::destination::{Destination, Target};
 use self::nearby::Nearby;
+use self::partial::Writer;
 use self::source::Source;
 use crate::chunk_api::ChunkApi;
-use crate::repository::{check_outside_git, check_path};
-use crate::{Client, Entry, Error, HEAD, Repository, Result, Summary};
+use crate::repository::{check_outside_git, check_path, from_top};
+use crate::{Client, Entry, Error, Filter, HEAD, Pattern, Repository, Result, Retry, Summary};
 
 /// Below this, asking for a chunk list costs more than it could save.
 const SMALLEST_CHUNKED_BYTES: u64 = 1 << 20;
@@ -35,6 +38,11 @@ const FILES_AT_ONCE: usize = 16;
 const LARGE_FILES_AT_ONCE: usize = 2;
 /// A file that changes after it was verified is pulled again, but not for ever.
 const MAX_ROUNDS: usize = 3;
+/// How often other pulls may get to one file first. Each either finishes it or fails.
+const MAX_WAITS: usize = 100;
+const LOOK_INTERVAL: Duration = Duration::from_millis(50);
+/// A shorter wait for another pull is not worth a line.
+const SILENT_WAIT: Duration = Duration::from_secs(1);
 
 /// What to pull, and where to.
 #[derive(Clone, Debug)]
@@ -43,8 +51,10 @@ pub struct Pull {
     pub destination: PathBuf,
     /// A branch, a tag or a commit.
     pub revision: String,
-    /// Files and folders of the repository. None means all of it.
+    /// Files and folders of the repository. None means all of it. One that it lacks may be a [`Pattern`].
     pub paths: Vec<String>,
+    /// Which of their files to pull, by their paths from the top of the repository.
+    pub filter: Filter,
     /// Local files and folders to take chunks from, besides those in the destination.
     pub like: Vec<PathBuf>,
 }
@@ -52,8 +62,8 @@ pub struct Pull {
 impl Pull {
     /// All of the default branch.
     pub fn new(destination: impl Into<PathBuf>) -> Self {
-        let (paths, like) = Default::default();
-        Self { destination: destination.into(), revision: HEAD.to_owned(), paths, like }
+        let (paths, filter, like) = Default::default();
+        Self { destination: destination.into(), revision: HEAD.to_owned(), paths, filter, like }
     }
 }
 
@@ -84,13 +94,16 @@ impl Client {
         let mut files = BTreeMap::new();
         let top = [String::new()];
         for path in if pull.paths.is_empty() { &top[..] } else { &pull.paths } {
-            for entry in self.list(repository, &commit, path, true).await? {
+            for entry in self.list_or_match(repository, &commit, from_top(path)).await? {
                 check_path(&entry.path)?;
-                if entry.is_file() {
+                if entry.is_file() && pull.filter.covers(&entry.path) {
                     check_outside_git(&entry.path)?;
                     files.insert(entry.path.clone(), entry);
                 }
             }
+        }
+        if files.is_empty() && !pull.filter.is_empty() {
+            return Err(Error::NoMatch(repository.to_string()));
         }
         let clashing = remove_folders_namesakes(&mut files);
         let files: Vec<Entry> = files.into_values().collect();
@@ -117,7 +130,27 @@ impl Client {
             total_bytes,
             moved_bytes: self.progress().moved_bytes() - moved_before,
             ignored: Vec::new(),
+            deleted: Vec::new(),
+            new_branch: None,
         })
+    }
+
+    /// All that `commit` has at `path`. If that is nothing, the files that it matches as a pattern.
+    async fn list_or_match(
+        &self,
+        repository: &Repository,
+        commit: &str,
+        path: &str,
+    ) -> Result<Vec<Entry>> {
+        match self.list(repository, commit, path, true).await {
+            Err(missing @ Error::NoFiles(_)) if path.contains(['*', '?', '[']) => {
+                let pattern: Pattern = path.parse()?;
+                let mut entries = self.list(repository, commit, "", true).await?;
+                entries.retain(|entry| entry.is_file() && pattern.matches(&entry.path));
+                if entries.is_empty() { Err(missing) } else { Ok(entries) }
+            }
+            listed => listed,
+        }
     }
 
     async fn prepare_destination(
@@ -129,7 +162,7 @@ impl Client {
     ) -> Result<Arc<Destination>> {
         let paths: Vec<&str> = files.iter().map(|file| file.path.as_str()).collect();
         let destination = Destination::new(&pull.destination, &paths, &[]);
-        if pull.paths.is_empty() {
+        if pull.paths.is_empty() && pull.filter.is_empty() {
             return Ok(destination);
         }
         // What looks like our partial file may be a file of the commit, which an earlier pull brought.
@@ -178,16 +211,49 @@ impl Session<'_> {
         Err(Error::Changed(self.destination.target(&files[pending[0]].path).location))
     }
 
+    /// If another pull is writing the file, this waits, and then verifies what that one has left.
+    /// Only a pull that has no partial file of it waits, so no two wait for each other.
     async fn pull_file(&self, entry: &Entry) -> Result<Outcome> {
+        for _ in 0..MAX_WAITS {
+            match self.try_to_pull(entry).await {
+                Err(busy @ Error::Busy(_)) => {
+                    self.wait_for(&self.destination.target(&entry.path), &busy).await;
+                }
+                outcome => return outcome,
+            }
+        }
+        self.try_to_pull(entry).await
+    }
+
+    async fn wait_for(&self, target: &Target, busy: &Error) {
+        let (settings, start) = (self.client.settings(), Instant::now());
+        let (mut seen, mut since, mut is_announced) = (Writer::None, start, false);
+        loop {
+            sleep(LOOK_INTERVAL).await;
+            match target.writer() {
+                Writer::None => return,
+                writer if writer != seen => (seen, since) = (writer, Instant::now()),
+                Writer::Unknown(_) if since.elapsed() > settings.stall_timeout => return,
+                _ => {}
+            }
+            if !is_announced && start.elapsed() > SILENT_WAIT {
+                let doing = "waiting for a file";
+                (settings.on_retry)(&Retry { doing, error: busy, pause: LOOK_INTERVAL });
+                is_announced = true;
+            }
+        }
+    }
+
+    async fn try_to_pull(&self, entry: &Entry) -> Result<Outcome> {
         let source = Source::new(self.client, self.repository, self.commit, entry);
-        let target = self.destination.target(&entry.path);
         if entry.size < SMALLEST_CHUNKED_BYTES {
-            return whole::pull(&source, &target).await;
+            return whole::pull(&source, &self.destination.target(&entry.path)).await;
         }
         let mut namesake = self.nearby.namesake(entry).await;
-        let like = namesake.iter().cloned().chain(self.nearby.like(entry)).collect();
-        *namesake = Some(target.location.clone());
         let _turn = self.large_files.acquire().await;
+        let target = self.destination.target(&entry.path);
+        let earlier = namesake.replace(target.location.clone()).filter(|it| *it != target.location);
+        let like = earlier.into_iter().chain(self.nearby.like(entry)).collect();
         // A file that has not been converted has no chunks yet, and its SHA-256 for a file hash.
         let sha256 = entry.large.map(|large| large.sha256.into());
         if let Some(file_hash) = entry.file_hash.filter(|&hash| Some(hash) != sha256)

@@ -14,6 +14,7 @@ use rustix::fs::{OFlags, fstatfs};
 use tessera_runtime::random;
 
 use super::PARTIAL_SUFFIX;
+use crate::stamp::Stamp;
 use crate::{Error, Result};
 
 /// NFS, Lustre, SMB, CIFS and FUSE. Each can be mounted so that other machines do not see its locks.
@@ -26,9 +27,33 @@ pub(super) struct Partial {
     pub(super) file: File,
     pub(super) path: PathBuf,
     /// Whether a lock keeps every other pull out.
-    is_locked: bool,
+    pub(super) is_locked: bool,
     /// Guards the file's position. Writers would take turns anyway, but spinning in the kernel.
     writing: Mutex<()>,
+}
+
+/// Who is writing a partial file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Writer {
+    None,
+    /// A pull that holds its lock.
+    Alive,
+    /// Locks cannot be trusted here, so only a change of this stamp shows that a pull is at it.
+    Unknown(Option<Stamp>),
+}
+
+impl Writer {
+    pub(super) fn of(path: &Path) -> Self {
+        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
+        let Ok(file) = File::options().read(true).custom_flags(flags).open(path) else {
+            return Self::None;
+        };
+        match file.try_lock_shared() {
+            Err(TryLockError::WouldBlock) => Self::Alive,
+            Ok(()) if !is_on_a_shared_disk(&file) => Self::None,
+            _ => Self::Unknown(Stamp::at(path)),
+        }
+    }
 }
 
 impl Partial {
@@ -54,9 +79,7 @@ impl Partial {
         if matches!(locking, Err(TryLockError::WouldBlock)) || !is_at(&file, &path) {
             return Err(Error::Busy(target.to_owned()));
         }
-        let is_shared =
-            fstatfs(&file).is_ok_and(|disk| SHARED_FILE_SYSTEMS.contains(&(disk.f_type as u32)));
-        let is_locked = locking.is_ok() && !is_shared;
+        let is_locked = locking.is_ok() && !is_on_a_shared_disk(&file);
         let file = match is_locked {
             true => file,
             false => replace_with_copy(file, &path).map_err(|error| match error.kind() {
@@ -124,6 +147,10 @@ impl Partial {
             pieces.chunk_by(|(offset, bytes), next| offset + bytes.len() as u64 == next.0);
         runs.try_for_each(write).map_err(Error::file(&self.path))
     }
+}
+
+fn is_on_a_shared_disk(file: &File) -> bool {
+    fstatfs(file).is_ok_and(|disk| SHARED_FILE_SYSTEMS.contains(&(disk.f_type as u32)))
 }
 
 fn is_at(file: &File, path: &Path) -> bool {

@@ -31,16 +31,17 @@ use super::ignored::Ignored;
 use super::selection::{LocalFile, announce};
 use crate::digest::Digest;
 use crate::transport::BodyKind;
-use crate::{Client, Error, Push, Repository, Result};
+use crate::{Client, Entry, Error, Push, Repository, Result};
 
 /// How far back a commit whose answer was lost is looked for.
 const COMMITS_SEARCHED: usize = 1000;
 
-/// One path's new content.
+/// One path's new content, or its deletion.
 pub(super) struct Change {
     path: String,
-    /// What [`crate::Entry::content_id`] will be.
+    /// What [`crate::Entry::content_id`] will be. A deletion applies only while it is this.
     content_id: String,
+    is_deletion: bool,
     line: Bytes,
     inline_bytes: usize,
 }
@@ -53,6 +54,7 @@ impl Change {
         Self {
             path: file.path.clone(),
             content_id: sha256.to_string(),
+            is_deletion: false,
             line: line("lfsFile", value),
             inline_bytes: 0,
         }
@@ -67,9 +69,25 @@ impl Change {
         Ok(Self {
             path: file.path.clone(),
             content_id: digest.finish(),
+            is_deletion: false,
             line: line("file", value),
             inline_bytes: bytes.len(),
         })
+    }
+
+    pub(super) fn deletion(entry: &Entry) -> Self {
+        Self {
+            path: entry.path.clone(),
+            content_id: entry.content_id(),
+            is_deletion: true,
+            line: line("deletedFile", json!({ "path": entry.path })),
+            inline_bytes: 0,
+        }
+    }
+
+    /// Whether a commit with these contents, by path, has no need of it.
+    fn is_made_in(&self, present: &HashMap<&str, String>) -> bool {
+        (present.get(&*self.path) == Some(&self.content_id)) != self.is_deletion
     }
 }
 
@@ -158,29 +176,34 @@ impl Unanswered<'_> {
         let entries = client.entries(repository, commit, &paths).await?;
         let present: HashMap<&str, String> =
             entries.iter().map(|it| (&*it.path, it.content_id())).collect();
-        let differs = |change: &&Change| {
-            present.get(&*change.path).is_some_and(|id| *id != change.content_id)
-        };
+        let differs =
+            |change: &&Change| present.contains_key(&*change.path) && !change.is_made_in(&present);
         if self.changes.iter().any(differs) {
             return Ok(false);
         }
         // A file that is missing was either never there, or has been purged since.
-        let is_present = |change: &Change| present.get(&*change.path) == Some(&change.content_id);
-        if !whole_push.iter().all(is_present) || self.has_lookalikes {
+        if !whole_push.iter().all(|change| change.is_made_in(&present)) || self.has_lookalikes {
             return Err(Error::CommitInDoubt);
         }
         Ok(true)
     }
 }
 
-/// Returns the commit that holds the changes, and how many of them the branch lacked at first.
+/// What a push has done to its branch.
+pub(super) struct Made {
+    /// How many of its files the branch lacked at first.
+    pub(super) files: usize,
+    pub(super) deleted: Vec<String>,
+}
+
+/// Returns the commit that holds the changes.
 pub(super) async fn commit(
     client: &Client,
     repository: &Repository,
     push: &Push,
     (large, inline, ignored): (&[LocalFile], &[LocalFile], &[Ignored]),
     changes: &[Change],
-) -> Result<(String, usize)> {
+) -> Result<(String, Made)> {
     #[derive(Deserialize)]
     struct Answer {
         #[serde(rename = "commitOid")]
@@ -193,7 +216,10 @@ pub(super) async fn commit(
     unless_unchanged.set_query(Some("unless_unchanged=1"));
     let paths: Vec<&str> = changes.iter().map(|change| change.path.as_str()).collect();
     let lacked_at_first = std::sync::OnceLock::new();
-    let changed = || lacked_at_first.get().copied().unwrap_or(0);
+    let made = |sent: &[&Change]| Made {
+        files: lacked_at_first.get().copied().unwrap_or(0),
+        deleted: sent.iter().filter(|it| it.is_deletion).map(|it| it.path.clone()).collect(),
+    };
     let may_be_stale = large.iter().chain(inline).any(|file| file.may_be_stale);
     let unanswered = Mutex::new(None::<Unanswered<'_>>);
     let attempt = |parent: String| async {
@@ -201,7 +227,7 @@ pub(super) async fn commit(
         if let Some(earlier) = earlier
             && let Some(commit) = earlier.find(client, repository, &parent, changes).await?
         {
-            return Ok((commit, changed()));
+            return Ok((commit, made(&earlier.changes)));
         }
         let entries = client.entries(repository, &parent, &paths).await?;
         let mut present: HashMap<&str, String> =
@@ -215,28 +241,33 @@ pub(super) async fn commit(
         present.retain(|&path, _| advice.get(path).is_none_or(|advice| advice.oid.is_some()));
         finished::check(push, large, inline, ignored).await?;
 
-        let is_lacking = |change: &&Change| present.get(&*change.path) != Some(&change.content_id);
+        let is_lacking = |change: &&Change| !change.is_made_in(&present);
         let lacking: Vec<&Change> = changes.iter().filter(is_lacking).collect();
         let returned = returned(large, changes);
+        let files = changes.iter().filter(|change| !change.is_deletion);
         // `expected` is what the commit is known by, if its answer is lost.
         let (url, sent, expected) = if !lacking.is_empty() {
-            lacked_at_first.get_or_init(|| lacking.len());
+            lacked_at_first.get_or_init(|| lacking.iter().filter(|it| !it.is_deletion).count());
             client.progress().transfer(lacking.iter().map(|change| change.inline_bytes).sum());
             (&url, lacking.clone(), Some(lacking))
         } else if !returned.is_empty() {
-            (&unless_unchanged, returned, Some(changes.iter().collect()))
+            (&unless_unchanged, returned, Some(files.collect()))
         } else {
             // Any file will do to have the hub confirm the parent. That changes nothing, so it is not looked for.
-            let smallest = changes.iter().min_by_key(|change| change.line.len());
+            let smallest = files.min_by_key(|change| change.line.len());
             (&unless_unchanged, Vec::from_iter(smallest.filter(|_| may_be_stale)), None)
         };
         if sent.is_empty() {
-            return Ok((parent, changed()));
+            return Ok((parent, made(&[])));
         }
-        let (title, body) = spell(push, &parent, &sent, Some(changes));
+        // No hub rebases a deletion, so such a commit is made at its very parent or not at all.
+        let may_rebase = !sent.iter().any(|change| change.is_deletion);
+        let (title, body) = spell(push, &parent, &sent, may_rebase.then_some(changes));
         let mut answer: Result<Answer> = send(client, url, &body).await;
         // Not every hub can rebase, and the unchanged paths may be too many for one commit.
-        if answer.as_ref().is_err_and(|error| matches!(error.status(), Some(400 | 413))) {
+        if may_rebase
+            && answer.as_ref().is_err_and(|error| matches!(error.status(), Some(400 | 413)))
+        {
             answer = send(client, url, &spell(push, &parent, &sent, None).1).await;
         }
         if answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {
@@ -244,7 +275,7 @@ pub(super) async fn commit(
             *unanswered.lock() =
                 expected.map(|changes| Unanswered { parent, title, changes, has_lookalikes });
         }
-        Ok((answer?.id, changed()))
+        Ok((answer?.id, made(&sent)))
     };
     let find_head = || head(client, repository, &push.branch);
     transport.retry("committing", || client.at_newest(find_head, attempt)).await
@@ -264,10 +295,16 @@ fn spell(
     changes: &[&Change],
     whole_push: Option<&[Change]>,
 ) -> (String, Vec<Bytes>) {
-    let message = match (&push.message, changes) {
-        (Some(message), _) => message.clone(),
-        (None, [only]) => format!("Push {}", only.path),
-        (None, _) => format!("Push {} files", changes.len()),
+    let name = |changes: &[&Change]| match changes {
+        [only] => only.path.clone(),
+        _ => format!("{} files", changes.len()),
+    };
+    let (deleted, put): (Vec<&Change>, Vec<_>) = changes.iter().partition(|it| it.is_deletion);
+    let message = match &push.message {
+        Some(message) => message.clone(),
+        None if deleted.is_empty() => format!("Push {}", name(&put)),
+        None if put.is_empty() => format!("Delete {}", name(&deleted)),
+        None => format!("Push {}, and delete {}", name(&put), name(&deleted)),
     };
     let (title, rest) = message.split_once('\n').unwrap_or((&message, ""));
     let mut header =

@@ -15,7 +15,7 @@ use tessera_chunking::Sha256;
 use tessera_runtime::compute;
 
 use super::ignored::Ignored;
-use super::selection::{LocalFile, is_left_out};
+use super::selection::{LocalFile, below, is_left_out};
 use crate::{Error, Push, Result};
 
 /// The endings of checkpoints, and of the shards of data sets.
@@ -49,7 +49,7 @@ pub(super) async fn check(
             check_no_writer(&large)?;
         }
         if push.source.is_dir() {
-            check_no_new_neighbours(&files, &ignored)?;
+            check_no_new_neighbours(&push, &files, &ignored)?;
         }
         files.iter().try_for_each(LocalFile::check_unchanged)
     })
@@ -66,14 +66,16 @@ fn is_a_large_file_yet_to_be_written(file: &LocalFile) -> bool {
 
 /// A new file beside the others may be the next shard of their checkpoint. A new folder is taken
 /// for the next checkpoint, and is left for the next push.
-fn check_no_new_neighbours(files: &[LocalFile], ignored: &[Ignored]) -> Result<()> {
+fn check_no_new_neighbours(push: &Push, files: &[LocalFile], ignored: &[Ignored]) -> Result<()> {
     let sources = files.iter().map(|file| &*file.source);
     let known: HashSet<&Path> = sources.chain(ignored.iter().map(|it| &*it.source)).collect();
     for folder in files.iter().filter_map(|file| file.source.parent()).collect::<HashSet<_>>() {
         for found in fs::read_dir(folder).map_err(Error::file(folder))? {
             let found = found.map_err(Error::file(folder))?;
             let path = found.path();
-            if !known.contains(&*path) && !is_left_out(&found.file_name()) && path.is_file() {
+            let is_wanted =
+                !is_left_out(&found.file_name()) && push.filter.covers(below(push, &path));
+            if !known.contains(&*path) && is_wanted && path.is_file() {
                 return Err(Error::Changed(path));
             }
         }

@@ -10,6 +10,7 @@
 //! ```
 
 mod commit;
+mod deletions;
 mod draft;
 mod finished;
 mod ignored;
@@ -37,7 +38,8 @@ use self::packer::{Packer, Upload};
 use self::prefix::Follower;
 use self::selection::LocalFile;
 use crate::chunk_api::ChunkApi;
-use crate::{Client, Error, HEAD, Repository, Result, Retry, Summary};
+use crate::repository::from_top;
+use crate::{Client, Error, Filter, HEAD, Pattern, Repository, Result, Retry, Summary};
 
 /// One SHA-256 cannot use more than one core, so several files are read side by side.
 const FILES_AT_ONCE: usize = 4;
@@ -53,8 +55,12 @@ pub struct Push {
     /// Its path in the repository. By default a file keeps its name, and a folder's contents go to
     /// the top.
     pub path: Option<String>,
-    /// The branch to commit to, or [`HEAD`] for the default one.
+    /// The branch to commit to, or [`HEAD`] for the default one. A new one starts from the default one.
     pub branch: String,
+    /// Which of a folder's files to push, by their paths below it.
+    pub filter: Filter,
+    /// Files to delete in the same commit unless they are pushed, by their paths below `path`.
+    pub delete: Vec<Pattern>,
     /// The commit's message.
     pub message: Option<String>,
     /// Whether the repository is to be public, if the push has to create it.
@@ -75,6 +81,8 @@ impl Push {
             source: source.into(),
             path: None,
             branch,
+            filter: Filter::default(),
+            delete: Vec::new(),
             message: None,
             create_public: false,
             allow_open: false,
@@ -98,27 +106,42 @@ enum Trust {
 #[tessera_runtime::boxed]
 impl Client {
     /// Commits a file or a folder, sending only the chunks that the hub lacks. It creates the
-    /// repository if need be, and makes no commit if nothing has changed.
+    /// repository and the branch if need be, and makes no commit if nothing has changed.
     pub async fn push(&self, repository: &Repository, push: &Push) -> Result<Summary> {
         let moved_before = self.progress().moved_bytes();
-        let files = selection::select(push).await?;
-        let push =
-            &Push { branch: self.spell_out(repository, &push.branch).await?, ..push.clone() };
+        // A script's variable that is not set must not turn a folder's deletions on the whole branch.
+        if push.path.as_deref() == Some("") && !push.delete.is_empty() {
+            return Err(Error::Path(String::new()));
+        }
+        let path = push.path.as_deref().map(from_top).filter(|path| !path.is_empty());
+        let push = Push { path: path.map(str::to_owned), ..push.clone() };
+        let files = selection::select(&push).await?;
+        let names_a_branch = push.branch != HEAD && !push.branch.starts_with("refs/");
+        let push = &Push { branch: self.spell_out(repository, &push.branch).await?, ..push };
+        let mut new_branch = None;
         match self.resolve(repository, &push.branch).await {
             Err(error) if error.kind() == ErrorKind::NotFound && push.branch == "main" => {
-                self.make_main(repository, push).await?;
+                self.make_first_commit(repository, "main", push).await?;
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound && names_a_branch => {
+                let default = self.spell_out(repository, HEAD).await?;
+                self.make_first_commit(repository, &default, push).await?;
+                let start = commit::head(self, repository, &default).await?;
+                let is_new = self.create_branch(repository, &push.branch, &start).await?;
+                new_branch = is_new.then(|| push.branch.clone());
             }
             head => drop(head?),
         }
         let (files, ignored) = ignored::split(self, repository, push, files).await?;
         ignored::check_links(push, &files)?;
+        // Deletions come first, since a file may take the place of a folder.
+        let mut changes = deletions::choose(self, repository, push, &files).await?;
         let total_bytes = files.iter().map(|file| file.size).sum();
         let count = files.len();
         let (large, inline) = selection::sort(self, repository, &push.branch, files).await?;
         let were_closed = finished::check_closed(push, &large).await;
         self.progress().expect(total_bytes);
 
-        let mut changes = Vec::new();
         for file in &inline {
             changes.push(Change::inline(file).await?);
             self.progress().process(file.size);
@@ -132,7 +155,7 @@ impl Client {
         }
         // It fails only now, so that the next run need not send again what was already written.
         were_closed?;
-        let (commit, changed) =
+        let (commit, made) =
             commit::commit(self, repository, push, (&large, &inline, &ignored), &changes).await?;
         if let Some(upload) = upload {
             upload.forget();
@@ -142,15 +165,22 @@ impl Client {
         Ok(Summary {
             commit,
             files: count,
-            unchanged_files: count - changed,
+            unchanged_files: count - made.files,
             total_bytes,
             moved_bytes,
             ignored: ignored.into_iter().map(|file| file.path).collect(),
+            deleted: made.deleted,
+            new_branch,
         })
     }
 
     /// Makes the repository, its first commit or both, so that the push has a parent to name.
-    async fn make_main(&self, repository: &Repository, push: &Push) -> Result<()> {
+    async fn make_first_commit(
+        &self,
+        repository: &Repository,
+        branch: &str,
+        push: &Push,
+    ) -> Result<()> {
         // Creating a repository under an old name would take that name from the renamed one.
         let is_empty = match self.is_empty(repository).await {
             Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -160,7 +190,7 @@ impl Client {
             is_empty => is_empty?,
         };
         if is_empty {
-            commit::commit_nothing(self, repository, &push.branch).await?;
+            commit::commit_nothing(self, repository, branch).await?;
         }
         Ok(())
     }

@@ -79,6 +79,10 @@ pub(super) fn is_left_out(name: &OsStr) -> bool {
 }
 
 fn walk(push: &Push) -> Result<Selection> {
+    let has_patterns = !push.filter.is_empty() || !push.delete.is_empty();
+    if has_patterns && !push.source.metadata().map_err(Error::file(&push.source))?.is_dir() {
+        return Err(Error::NotAFolder(push.source.clone()));
+    }
     let is_wanted =
         |found: &walkdir::DirEntry| found.depth() == 0 || !is_left_out(found.file_name());
     let walk = WalkDir::new(&push.source).follow_links(true).sort_by_file_name();
@@ -86,6 +90,10 @@ fn walk(push: &Push) -> Result<Selection> {
     for found in walk.into_iter().filter_entry(is_wanted) {
         let (opened, source) = match found {
             Ok(found) if !found.file_type().is_file() => continue,
+            Ok(found) if !push.filter.covers(below(push, found.path())) => continue,
+            Err(error) if error.path().is_some_and(|path| is_beside_the_point(push, path)) => {
+                continue;
+            }
             Ok(found) => (open(push, found.path()), found.into_path()),
             Err(error) => {
                 let source = error.path().unwrap_or(&push.source).to_owned();
@@ -104,9 +112,19 @@ fn walk(push: &Push) -> Result<Selection> {
         }
     }
     if files.is_empty() {
-        return Err(Error::NoFiles(push.source.display().to_string()));
+        let error = if push.filter.is_empty() { Error::NoFiles } else { Error::NoMatch };
+        return Err(error(push.source.display().to_string()));
     }
     Ok(Selection { files, unfit })
+}
+
+/// Whether the patterns leave out something that cannot be read. A folder may hold files that they
+/// include, whatever its own name, so all of it must be excluded.
+fn is_beside_the_point(push: &Push, source: &Path) -> bool {
+    match source.is_dir() {
+        true => push.filter.excludes(below(push, source).join("")),
+        false => !push.filter.covers(below(push, source)),
+    }
 }
 
 fn open(push: &Push, source: &Path) -> Result<LocalFile> {

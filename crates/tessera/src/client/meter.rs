@@ -65,7 +65,16 @@ impl Meter {
 
     /// Prints what a transfer did, and what it did not have to do.
     pub(crate) fn conclude(&self, direction: Direction, summary: &Summary) {
-        let Summary { commit, files, unchanged_files, total_bytes, moved_bytes, ignored } = summary;
+        let Summary {
+            commit,
+            files,
+            unchanged_files,
+            total_bytes,
+            moved_bytes,
+            ignored,
+            deleted,
+            new_branch,
+        } = summary;
         let (size, commit) = (bytes(*total_bytes), commit.get(..8).unwrap_or(commit));
         let count = format!("{files} file{}", if *files == 1 { "" } else { "s" });
         let saved = total_bytes.saturating_sub(*moved_bytes);
@@ -78,7 +87,7 @@ impl Meter {
         );
         let seconds = self.start.elapsed().as_secs_f64();
         let mut text = match direction {
-            _ if unchanged_files == files => {
+            _ if unchanged_files == files && deleted.is_empty() => {
                 format!("Up to date with commit {commit}: {count}, {size}.")
             }
             Direction::Push => {
@@ -88,8 +97,16 @@ impl Meter {
                 "Pulled and verified {count} ({size}) of commit {commit} in {seconds:.1} s: {saving}."
             ),
         };
+        let sample = |paths: &[String]| (paths.len(), paths[..paths.len().min(5)].join(", "));
+        if let Some(branch) = new_branch {
+            text += &format!("\nMade the branch {branch}.");
+        }
+        if !deleted.is_empty() {
+            let (count, first) = sample(deleted);
+            text += &format!("\nDeleted {count} ({first}).");
+        }
         if !ignored.is_empty() {
-            let (count, first) = (ignored.len(), ignored[..ignored.len().min(5)].join(", "));
+            let (count, first) = sample(ignored);
             text += &format!("\nLeft out {count} as ignored ({first}); --no-ignore pushes them.");
         }
         self.output.result(summary, text);

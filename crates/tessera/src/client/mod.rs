@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tessera_client::{Client, Error, Repository, Settings};
+use tessera_client::{Client, Error, Filter, Pattern, Repository, Settings};
 use tessera_runtime::ErrorKind;
 
 pub(crate) use self::meter::{Direction, Meter};
@@ -46,6 +46,23 @@ impl Deref for Remote {
 
     fn deref(&self) -> &Connection {
         &self.connection
+    }
+}
+
+/// Which files a transfer covers.
+#[derive(clap::Args)]
+pub(crate) struct Patterns {
+    /// Take only the files that match, such as '*.json'. `*` also matches slashes. Repeat for more
+    #[arg(long, value_name = "PATTERN")]
+    include: Vec<Pattern>,
+    /// Leave out the files that match, such as '*.log' or 'logs/'. Repeat for more
+    #[arg(long, value_name = "PATTERN")]
+    exclude: Vec<Pattern>,
+}
+
+impl From<Patterns> for Filter {
+    fn from(Patterns { include, exclude }: Patterns) -> Self {
+        Self { include, exclude }
     }
 }
 

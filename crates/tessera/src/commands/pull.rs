@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use anyhow::Result;
 use tessera_client::Pull;
 
-use crate::client::{Direction, Meter, Remote};
+use crate::client::{Direction, Meter, Patterns, Remote};
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
 Examples:
   tessera pull ada/llama                              Everything, into ./llama
   tessera pull ada/llama step-200 --to checkpoints    Reuses checkpoints/step-100
+  tessera pull ada/llama --exclude '*/optimizer.pt'
   tessera pull ada/llama --revision v1.0 --to old --like llama";
 
 /// Download files, verify them, and fetch only the chunks that are not on disk already
@@ -23,8 +24,10 @@ Examples:
 pub(crate) struct Args {
     #[command(flatten)]
     remote: Remote,
-    /// Files and folders of the repository [default: all of it]
+    /// Files and folders of the repository, or patterns [default: all of it]
     paths: Vec<String>,
+    #[command(flatten)]
+    patterns: Patterns,
     /// The folder that stands for the top of the repository [default: ./NAME]
     #[arg(long, value_name = "DIR")]
     to: Option<PathBuf>,
@@ -37,11 +40,11 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(
-    Args { remote, paths, to, revision, like }: Args,
+    Args { remote, paths, patterns, to, revision, like }: Args,
     output: Output,
 ) -> Result<()> {
     let destination = to.unwrap_or_else(|| remote.repository.name().into());
-    let pull = Pull { destination, revision, paths, like };
+    let pull = Pull { destination, revision, paths, filter: patterns.into(), like };
     let meter = Meter::new(output);
     let client = remote.connect(&meter)?;
     let pulled =

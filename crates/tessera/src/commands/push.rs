@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tessera_client::Push;
+use tessera_client::{Pattern, Push};
 use tessera_runtime::Buffer;
 
-use crate::client::{Direction, Meter, Remote};
+use crate::client::{Direction, Meter, Patterns, Remote};
 use crate::output::Output;
 
 /// For the blocks of files, so that their pages are used again. Only what is used is resident.
@@ -16,12 +16,13 @@ const EXAMPLES: &str = "\
 Examples:
   tessera push ada/llama model.safetensors
   tessera push ada/llama out/step-200 step-200 -m 'After warm-up'
+  tessera push ada/llama out --exclude '*.log' --delete '*.safetensors'
   tessera push datasets/ada/words ./words --public";
 
 /// Commit a file or a folder, sending only the chunks that the hub lacks
 ///
-/// The repository is created if need be. After an interruption, run the same command again: it
-/// carries on from the last pack that arrived. Nothing in the repository is deleted.
+/// The repository and the branch are created if need be. After an interruption, run the same command
+/// again: it carries on from the last pack that arrived. Nothing is deleted without --delete.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Args {
@@ -34,9 +35,14 @@ pub(crate) struct Args {
     /// The commit's message
     #[arg(long, short)]
     message: Option<String>,
-    /// The branch to commit to. HEAD is the default branch
+    /// The branch to commit to. HEAD is the default branch, from which a new one starts
     #[arg(long, default_value = tessera_client::HEAD)]
     branch: String,
+    #[command(flatten)]
+    patterns: Patterns,
+    /// In the same commit, delete the files below PATH that match and are not pushed. Repeat for more
+    #[arg(long, value_name = "PATTERN")]
+    delete: Vec<Pattern>,
     /// If the repository has to be created, let anyone read it
     #[arg(long)]
     public: bool,
@@ -59,12 +65,25 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
-    let Args { remote, source, path, message, branch, public, allow_open, no_ignore, follow_links } =
-        args;
+    let Args {
+        remote,
+        source,
+        path,
+        message,
+        branch,
+        patterns,
+        delete,
+        public,
+        allow_open,
+        no_ignore,
+        follow_links,
+    } = args;
     let push = Push {
         source,
         path,
         branch,
+        filter: patterns.into(),
+        delete,
         message,
         create_public: public,
         allow_open,

@@ -101,7 +101,7 @@ async fn each_mistake_has_its_exit_code_and_its_fix() -> Result<()> {
     desk.fails("push a.txt ../a.txt", 2, "relative").await?;
     desk.run("push a.txt").await?;
     desk.fails("pull b.txt", 3, "b.txt").await?;
-    desk.fails("push a.txt --branch absent", 3, "absent").await?;
+    desk.fails("push a.txt --branch refs/heads/absent", 3, "absent").await?;
     let nowhere = lab_cluster::free_address()?;
     desk.fails(&format!("ls --attempts 2 --url http://{nowhere}"), 8, "--url").await?;
     desk.user.token = "wrong".into();

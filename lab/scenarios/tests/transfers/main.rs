@@ -3,6 +3,7 @@
 mod everyday;
 mod local_files;
 mod selection;
+mod training;
 mod trouble;
 
 use std::fs;
