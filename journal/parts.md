@@ -25,6 +25,31 @@ lock: the completion just finds that the chain does not match, and hashes from t
 If the first part of a huge file comes last, all the hashing is left to the end. Refusing after 20 s would make boto3 abort the upload, so after 10 s the answer
 begins and is kept alive, as S3's is. Parts that came in order never take that way.
 
+### Fetching ahead
+
+At first the parts were read back strictly one after another. With 30 ms to the bucket, `aws s3 cp` of 2.16 GB took 34 s, against 6.5 s straight to MinIO.
+
+| Option | Outcome |
+|---|---|
+| Hold a part's bytes until its turn comes | Spares the read, but only if one node gets all the parts. One slow part would hold the memory of all after it. Not built. |
+| Put new parts into the cache | The same limit, and uploads would evict what pulls need. Not built. |
+| Open the next parts' streams while one is hashed | Chosen. It needs no new memory but a batch for each stream, and every byte still passes the read path's checks. |
+
+Eight streams are open at once. A stream fetches its first 8 MiB into the cache, within the share that any stream gets. Looking only at records without a state would
+miss the parts after one that was sent twice, whose states are stale. The chain of ids tells those too, before anything is hashed.
+
+These are round trips to the bucket, in virtual time, from the last part's start to the hash. There are 32 parts of 1 MiB, and the node's caches are empty (`far_parts.rs`).
+
+| The first part | One at a time | Eight at a time |
+|---|---|---|
+| Comes last | 65 | 9 |
+| Comes again | 63 | 9 |
+| Never comes | 64 | 9 |
+
+The bytes fetched are the same. The test first gave 15 to 43, and the cell's congestion window was suspected. But the virtual clock was running on while real
+threads hashed. In a simulation, which hashes in place, the count is always the same.
+The upload was not timed again beside MinIO. A part of over 8 MiB has only its start fetched early, so long parts gain less.
+
 ## Finding earlier chunks
 
 A part's offset is guessed from its number and its nearest stored neighbour's size. It inherits that neighbour's sources. The first parts have no neighbour, and hints

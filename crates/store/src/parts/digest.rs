@@ -2,19 +2,23 @@
 //!
 //! A part whose predecessor is hashed when it begins is hashed as it streams in. Any other is read
 //! back by whoever finds that its turn has come. Each writes its record before it looks at its
-//! neighbour's, so one of the two goes on.
+//! neighbour's, so one of the two goes on. The next few parts are fetched while one is hashed.
 //!
 //! Invariant (saved): a digest names exactly the parts whose bytes it has seen, and is used only for
 //! those. So a part that is sent again, or left out, can cost time, but cannot give a wrong hash.
 
-use std::pin::pin;
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt, future};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256Hasher};
 use tessera_metadata::Versioned;
+use tessera_runtime::phase::inherit;
 use tessera_runtime::{background, fault};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{Part, Parts};
 use crate::Result;
@@ -23,6 +27,12 @@ use crate::Result;
 const LONGEST_BACKLOG_BYTES: u64 = 512 << 20;
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 const PIECES_PER_TURN: usize = 64;
+/// Each of these parts holds a batch of 512 KiB at most. Up to 8 MiB more of it waits in the cache,
+/// out of the room that all streams share there.
+const PARTS_READ_AT_ONCE: usize = 8;
+
+/// A part's bytes, whose first are on their way whether or not anyone waits for them.
+type Reading = AbortOnDropHandle<BoxStream<'static, Result<Bytes>>>;
 
 /// The state of the SHA-256 after some parts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,19 +63,23 @@ impl Digest {
 
     /// The digest once `hasher` has gone on from this one, over the part with this `id`.
     pub(super) fn then(&self, id: [u8; 16], size: u64, hasher: &Sha256Hasher) -> Self {
-        Self { parts: self.parts_with(id), bytes: self.bytes + size, state: hasher.state() }
+        Self { parts: followed_by(self.parts, id), bytes: self.bytes + size, state: hasher.state() }
     }
 
     /// The digest of these parts and then `part`, if its record has it.
     pub(super) fn saved_with<'a>(&self, part: &'a Part) -> Option<&'a Self> {
-        let follows =
-            |saved: &&Self| saved.parts == self.parts_with(part.id) && saved.hasher().is_some();
-        part.digest.as_ref().filter(follows)
+        Self::saved_for(followed_by(self.parts, part.id), part)
     }
 
-    fn parts_with(&self, id: [u8; 16]) -> Hash {
-        Hash::of_chunk(&[&self.parts.0[..], &id].concat())
+    /// The digest in a part's record, if it is of exactly these `parts` and can be built on.
+    fn saved_for(parts: Hash, part: &Part) -> Option<&Self> {
+        part.digest.as_ref().filter(|saved| saved.parts == parts && saved.hasher().is_some())
     }
+}
+
+/// What stands for some `parts` and then the one with this `id`.
+fn followed_by(parts: Hash, id: [u8; 16]) -> Hash {
+    Hash::of_chunk(&[&parts.0[..], &id].concat())
 }
 
 #[tessera_runtime::boxed]
@@ -93,10 +107,13 @@ impl Parts {
         let earlier = self.store.metadata().get(&self.key(next - 1)).await?.map(|it| it.value);
         let Some(mut digest) = Digest::before(next, earlier.as_ref()) else { return Ok(()) };
         while digest.hasher().is_some() {
-            let (first, mut parts) = (next, pin!(self.records(next - 1)));
-            while let Some(part) = parts.try_next().await?.filter(|it| it.value.number == next) {
-                (digest, next) = (self.digest_after(&digest, &part).await?, next + 1);
-            }
+            let first = next;
+            let up_to_a_gap = self.records(next - 1).try_take_while(|part| {
+                let follows = part.value.number == next;
+                next += u32::from(follows);
+                future::ok(follows)
+            });
+            digest = self.digest_after_all(digest, up_to_a_gap.boxed()).await?;
             if next == first {
                 break;
             }
@@ -104,18 +121,58 @@ impl Parts {
         Ok(())
     }
 
-    /// The digest of `before` and then `part`. Unless the part's record has it, the part is read.
-    pub(super) async fn digest_after(
+    /// Takes `digest` on over `parts`. Those whose records do not have the result are read.
+    pub(super) async fn digest_after_all(
+        &self,
+        mut digest: Digest,
+        parts: BoxStream<'_, Result<Versioned<Part>>>,
+    ) -> Result<Digest> {
+        // Their ids alone tell which parts must be read, before the earlier ones are hashed.
+        let (mut parts, mut ahead, mut seen) = (parts.fuse(), VecDeque::new(), digest.parts);
+        loop {
+            while ahead.len() < PARTS_READ_AT_ONCE
+                && let Some(part) = parts.try_next().await?
+            {
+                seen = followed_by(seen, part.value.id);
+                let saved = Digest::saved_for(seen, &part.value).cloned();
+                let source = saved.ok_or_else(|| self.begin_to_read(&part.value));
+                ahead.push_back((part, source));
+            }
+            digest = match ahead.pop_front() {
+                None => return Ok(digest),
+                Some((_, Ok(saved))) => saved,
+                Some((part, Err(reading))) => self.digest_after(&digest, &part, reading).await?,
+            };
+        }
+    }
+
+    fn begin_to_read(&self, part: &Part) -> Reading {
+        let pieces = self.store.read(&part.root, part.span());
+        AbortOnDropHandle::new(tokio::spawn(inherit(async move {
+            let (first, rest) = pieces.into_future().await;
+            match first {
+                Some(first) => stream::iter([first]).chain(rest).boxed(),
+                None => stream::empty().boxed(),
+            }
+        })))
+    }
+
+    /// The digest of `before` and then `part`, which is saved in the part's record.
+    async fn digest_after(
         &self,
         before: &Digest,
         Versioned { value: part, version }: &Versioned<Part>,
+        reading: Reading,
     ) -> Result<Digest> {
-        if let Some(digest) = before.saved_with(part) {
-            return Ok(digest.clone());
-        }
         fault::gate("part-before-hashing").await;
         let mut hasher = before.hasher().expect("only a digest that can be read is built on");
-        let mut batches = self.store.read(&part.root, part.span()).ready_chunks(PIECES_PER_TURN);
+        let pieces = match reading.await {
+            Ok(pieces) => pieces,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down.
+            Err(_) => future::pending().await,
+        };
+        let mut batches = pieces.ready_chunks(PIECES_PER_TURN);
         while let Some(pieces) = batches.next().await {
             let pieces = pieces.into_iter().collect::<Result<Vec<_>>>()?;
             hasher = background(move || {

@@ -53,24 +53,26 @@ impl Parts {
 
     /// Usually the parts have been hashed already, and this waits for nothing. If not, it may take
     /// long, and what it has done is kept if it is dropped.
-    pub async fn hash(&self, Chosen(mut parts): Chosen) -> Result<Hashed> {
-        let (store, mut digest, mut turn) = (&self.store, Digest::of_nothing(), None);
-        for part in &mut parts {
-            if digest.saved_with(&part.value).is_none() {
-                // A task of this node is probably at it.
-                if turn.is_none() {
-                    turn = Some(store.0.hashing_parts.take(self.upload).await);
-                }
-                let key = self.key(part.value.number);
-                let now = store.patiently(|| store.metadata().get(&key)).await?;
-                if let Some(now) = now.filter(|now| now.value.id == part.value.id) {
-                    *part = now;
-                }
-            }
-            digest = self.digest_after(&digest, part).await?;
+    pub async fn hash(&self, Chosen(parts): Chosen) -> Result<Hashed> {
+        let (store, mut digest, mut hashed) = (&self.store, Digest::of_nothing(), 0);
+        while let Some(saved) = parts.get(hashed).and_then(|part| digest.saved_with(&part.value)) {
+            (digest, hashed) = (saved.clone(), hashed + 1);
+        }
+        if hashed < parts.len() {
+            // A task of this node is probably at it, so each record is read again after that.
+            let _turn = store.0.hashing_parts.take(self.upload).await;
+            let rest = stream::iter(hashed..parts.len()).then(|index| self.latest(&parts[index]));
+            digest = self.digest_after_all(digest, rest.boxed()).await?;
         }
         let sha256 = digest.hasher().expect("only a digest that can be read is built on").finish();
         Ok(Hashed { parts: parts.into_iter().map(|part| part.value).collect(), sha256 })
+    }
+
+    /// The record of this very part as it is now, or as it was if the part has been replaced.
+    async fn latest(&self, part: &Versioned<Part>) -> Result<Versioned<Part>> {
+        let (store, key) = (&self.store, self.key(part.value.number));
+        let now = store.patiently(|| store.metadata().get(&key)).await?;
+        Ok(now.filter(|now| now.value.id == part.value.id).unwrap_or_else(|| part.clone()))
     }
 
     /// Makes a root of the file that the parts make, if it is the one that is claimed. Unless it is very

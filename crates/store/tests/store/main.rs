@@ -6,6 +6,7 @@ mod crowding;
 mod damage;
 mod deduplication;
 mod earlier_checks;
+mod far_parts;
 mod fingerprints;
 mod fixture;
 mod glances;
