@@ -7,7 +7,7 @@ use std::process::Stdio;
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use lab_scenarios::files::{MIB, noise};
-use lab_scenarios::{Direction, Fault, Relay, eventually};
+use lab_scenarios::{Deployment, Direction, Fault, Relay, eventually};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -101,6 +101,18 @@ async fn a_push_deletes_in_its_commit_only_what_matches_below_its_path() -> Resu
     assert_eq!(desk.run("push v2 m/ --delete *").await?.result["deleted"], json!(["m/notes"]));
     assert_eq!(desk.pulled("").await?, format!("m/.gitattributes {rest}"));
     assert_eq!(desk.run("push v2 new --delete *").await?.result["deleted"], Value::Null);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_makes_a_branch_and_deletes_there_before_the_switch() -> Result<()> {
+    let desk = Desk::at(Deployment::before_migration().await?).await?;
+    desk.write_all("v1/old.bin v1/notes v2/new.bin")?;
+    desk.run("push v1").await?;
+    let pushed = desk.run("push v2 --branch next --delete *.bin").await?.result;
+    assert_eq!(pushed["deleted"], json!(["old.bin"]));
+    assert_eq!(desk.pulled("--revision next").await?, "new.bin notes");
+    assert_eq!(desk.pulled("").await?, "notes old.bin");
     Ok(())
 }
 
