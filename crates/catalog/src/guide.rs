@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{FormatLevel, IfSound, Key, Record, Transaction, Versioned};
+use tessera_runtime::fault;
 use tessera_store::{FileId, RepositoryId};
 
 use crate::tree::{Node, Peek, TreeId};
@@ -93,6 +94,7 @@ impl Catalog {
             return self.lookup(name).await;
         }
         self.follow_guide(guide);
+        fault::gate("resolve-after-guide").await;
         Ok(self.looked_up(name, found))
     }
 

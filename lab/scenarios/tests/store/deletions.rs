@@ -79,20 +79,31 @@ async fn a_listing_does_not_make_a_gateway_trust_a_root_from_before_a_purge() ->
     Ok(())
 }
 
+/// Only `main` has a guide, so on another branch the root is read after the ref.
 #[tokio::test]
 async fn a_file_that_is_replaced_and_purged_during_a_read_of_its_branch_is_found() -> Result<()> {
     let scene = Scene::start().await?;
-    let old =
-        scene.model.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?.pointer;
+    scene.model.create_branch("next", "main").await?;
+    replace_and_purge_during_a_read(&scene, "next", "download-before-recheck").await
+}
+
+#[tokio::test]
+async fn a_file_that_is_replaced_and_purged_after_its_guide_was_read_is_found() -> Result<()> {
+    replace_and_purge_during_a_read(&Scene::start().await?, "main", "resolve-after-guide").await
+}
+
+/// The read is by a gateway that has not met the repository, and is held at `gate`.
+async fn replace_and_purge_during_a_read(scene: &Scene, branch: &str, gate: &str) -> Result<()> {
+    let push = |seed| scene.model.push(Protocol::WholeFile, branch, "weights", noise(seed, MIB));
+    let old = push(1).await?.pointer;
     let other = Node::options().beside(&scene.node).start().await?;
-    let (there, located) =
-        (scene.model.at(&other.url), other.gates.close("download-before-recheck")?);
+    let (there, located) = (scene.model.at(&other.url), other.gates.close(gate)?);
     let replace = async {
-        let new = scene.model.push(Protocol::WholeFile, "main", "weights", noise(2, MIB)).await?;
+        let new = push(2).await?;
         scene.model.purge(&old.sha256).await?;
         Ok(new.pointer)
     };
-    let (found, new) = overtake(located, there.resolve("main", "weights"), replace).await?;
+    let (found, new) = overtake(located, there.resolve(branch, "weights"), replace).await?;
     assert_eq!(found?.etag, new.sha256);
     Ok(())
 }
