@@ -321,6 +321,18 @@ impl AllowancesLeft {
         Allowances { to_delete: part(&self.to_delete), to_waste: part(&self.to_waste) }
     }
 
+    /// The part for each of so many `stretches` of a step. A helper that dies takes its part with it, so the run
+    /// keeps one back, and offers none of the cap for a step that deletes nothing.
+    pub(crate) fn offer(&self, step: Step, stretches: u64) -> Allowances {
+        let part = self.divide(stretches + 1);
+        self.give_back(part);
+        if matches!(step, Step::Sweep | Step::TrashStrays | Step::EmptyTrash) {
+            return part;
+        }
+        self.give_back(Allowances { to_delete: part.to_delete * stretches, to_waste: 0 });
+        Allowances { to_delete: 0, ..part }
+    }
+
     /// Puts back what is left of one such part.
     pub(crate) fn give_back(&self, unused: Allowances) {
         self.to_delete.0.fetch_add(unused.to_delete, Ordering::Relaxed);

@@ -273,7 +273,7 @@ impl Run<'_> {
             step,
             grace: self.options.grace,
             upload_timeout: self.options.upload_timeout,
-            allowances: self.allowances.divide(stretches.len() as u64),
+            allowances: self.allowances.offer(step, stretches.len() as u64),
             stretches,
             progress,
         };

@@ -193,13 +193,13 @@ async fn other_workers_clear_the_marks_of_packs_that_are_sound_again() -> Result
 async fn a_run_does_what_its_helpers_died_in() -> Result<()> {
     for turns in (4..40).step_by(3) {
         let store = half_purged().await?;
-        collect_with_helpers(&store, &no_grace(), turns).await?;
+        let report = collect_with_helpers(&store, &no_grace(), turns).await?;
         let check =
             collector(&store, Settings::default()).check(Depth::Data, &Throttle::default()).await?;
         assert_eq!(
             (check.packs, check.damage.count),
             (u64::from(PARTITIONS) * FILES_PER_PARTITION / 2, 0),
-            "{turns}"
+            "{turns}: {report:?}"
         );
     }
     Ok(())
