@@ -194,7 +194,7 @@ mod tests {
         let (ledger, end) =
             (Arc::new(Distant(Ledger::default(), delay)), Instant::now() + 600 * SLOT);
         let copy = async |_| {
-            let (rates, mut bytes) = (Rates::new(Arc::new(Fixed)), 0);
+            let (rates, mut bytes) = (Rates::new(Arc::new(Fixed)), 0_u64);
             rates.share_with(ledger.clone());
             while timeout_at(end, rates.admit_bytes(1 << 20, Urgency::Ordinary)).await.is_ok() {
                 bytes += 1 << 20;
