@@ -205,7 +205,7 @@ impl Store {
             tokio::select! {
                 biased;
                 outcome = read(known.clone(), first_route) => if outcome.is_ok() { return outcome },
-                () = self.until_replaced(&known) => {}
+                () = self.until_replaced(&pack, &known.object) => {}
             }
         }
         let read = &read;
@@ -219,13 +219,10 @@ impl Store {
 
     /// Waits a while, and until the pack's record has left the object. That can still be read in the
     /// trash, but has no second copy to turn to if its cell is frozen.
-    async fn until_replaced(&self, known: &OpenPack) {
+    async fn until_replaced(&self, pack: &Hash, object: &ObjectKey) {
         loop {
             tokio::time::sleep(SLOW_READ).await;
-            if Box::pin(self.glance_at(&known.hash))
-                .await
-                .is_some_and(|it| !it.names(&known.object))
-            {
+            if Box::pin(self.glance_at(pack)).await.is_some_and(|it| !it.names(object)) {
                 return;
             }
         }
@@ -266,8 +263,24 @@ impl Store {
                 record.rotate_copies();
             }
             let route = if attempts == 0 { Route::Cached } else { Route::Direct };
-            match self.patiently(|| read(record.clone(), route)).await {
-                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt) => {
+            // A cell that fails must not be waited for while another has a copy.
+            let from_any_cell = || async {
+                let (outcome, mut other) = (read(record.clone(), route).await, record.clone());
+                match outcome {
+                    Err(error) if !is_of_the_object(&error) && record.has_spare_copy() => {
+                        other.rotate_copies();
+                        Box::pin(read(other, route)).await.or(Err(error))
+                    }
+                    outcome => outcome,
+                }
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.patiently(from_any_cell) => outcome,
+                () = self.until_replaced(pack, &record.object) => continue,
+            };
+            match outcome {
+                Err(error) if is_of_the_object(&error) => {
                     failed = Some((record, attempts + 1, error));
                 }
                 outcome => {
@@ -295,4 +308,9 @@ impl Store {
         }
         Ok(Arc::new(OpenPack::new(*pack, span.object, table)))
     }
+}
+
+/// Whether a failure is about the object that was read, and not about its cell.
+fn is_of_the_object(error: &Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Corrupt)
 }

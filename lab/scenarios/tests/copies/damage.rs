@@ -1,5 +1,8 @@
 //! A copy that rots, vanishes or is lost with its cell is replaced from the other, with no operator.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use anyhow::{Context, Result, ensure};
 use lab_driver::Protocol;
 use lab_s3::Fault;
@@ -29,6 +32,25 @@ async fn a_reader_who_meets_a_damaged_copy_gets_the_file_and_has_the_copy_replac
         assert_eq!(site.objects(), [1, 1]);
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_reader_turns_to_the_other_copy_if_a_cell_denies_its_pack_and_then_fails() -> Result<()> {
+    let site = Site::start(2).await?;
+    site.run(&["cell", "weight", "1", "0"]).await?;
+    site.push_files(0..1).await?;
+    site.run(&["cell", "weight", "1", "100"]).await?;
+    site.run(&["cell", "copies", "2"]).await?;
+    site.until_each_pack_has_two_copies().await?;
+    let key = site.cells[0].packs().into_keys().next().context("no pack")?;
+    // The first read and the one after the record has been read again. The next goes past every cache.
+    let asked = AtomicU32::new(0);
+    site.cells[0].misbehave(move |request| match request.key == key {
+        true if asked.fetch_add(1, Relaxed) < 2 => Some(Fault::NotFound),
+        true => Some(Fault::Denied),
+        false => None,
+    });
+    site.ensure_files(0..1).await
 }
 
 #[tokio::test]
