@@ -35,6 +35,11 @@ async fn every_promise_is_kept_under_faults_on_the_cluster() -> Result<()> {
 }
 
 #[tokio::test]
+async fn every_promise_is_kept_under_faults_on_the_clusters_own_disks() -> Result<()> {
+    keeps_every_promise("--objects disks --duration 75s").await
+}
+
+#[tokio::test]
 async fn every_promise_is_kept_under_faults_while_a_bucket_is_taken_over() -> Result<()> {
     keeps_every_promise("--bucket --embedded --duration 45s").await
 }
