@@ -16,7 +16,7 @@ ADMIN_TOKEN = "laboratory-operator-token-0123456789"
 LEGACY_PORT = 7000
 USERS = ["ada", "bob", "quinn"]  # each one's token is their name
 SETTINGS = {"TESSERA_LEGACY_TOKEN": "operator", "TESSERA_RESUME_INTERVAL": "1MiB", "TESSERA_MIGRATION_LEASE": "3s", "TESSERA_CACHE_MEMORY": "32MiB",
-            "TESSERA_GC_INTERVAL": "0s", "TESSERA_GC_MAX_DELETE": "unlimited", "TOKIO_WORKER_THREADS": "4"}
+            "TESSERA_GC_INTERVAL": "0s", "TESSERA_GC_MAX_DELETE": "unlimited", "TOKIO_WORKER_THREADS": "4", "RUST_BACKTRACE": "0"}
 DISK_SERVERS, REPAIR_AFTER = 6, 3  # the second in seconds
 DISK_KEYS = {"TESSERA_DISK_KEY": "laboratory-disk-key-0123456789abcdef", "TESSERA_DISK_DELETE_KEY": "laboratory-disk-delete-key-0123456789"}
 

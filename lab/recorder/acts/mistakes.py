@@ -26,9 +26,12 @@ def play(stage):
     stage.must("P39", "backup", "create", backup, *estate.store)
     time.sleep(2)  # only the last second of writes may go unnoticed
     stage.stop_nodes()
+    disk_servers = estate.named("disk")
+    stage.together(estate.kill, disk_servers)  # or their marks would be writes that the copy lacks
     disks.copy_metadata(stage, "today")
 
     disks.put_back_metadata(stage, "yesterday")
+    stage.together(estate.start, disk_servers)
     try_to_replace(stage, backup)
     use_by_mistake(stage, owner, "P41", backup)
     disks.put_back_metadata(stage, "today")
