@@ -33,7 +33,8 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
          "newcomers": {"P56 forbidden requests judged": 200, "P56 saved files read": 50},
          "buckets": {"P57 operations on keys": 1000, "P57 bodies of keys compared": 100, "P57 uploads in parts": 5, "P57 copies": 10, "P57 conditions that failed": 10,
                      "P58 answers for one commit id compared": 50},
-         "pushes": {"acknowledged rename": 5, "P59 operations on keys": 500, "P59 amounts judged": 2, "P59 saved files read": 50, "P124 amounts judged": 16},
+         "pushes": {"acknowledged rename": 5, "P59 operations on keys": 500, "P59 amounts judged": 2, "P59 saved files read": 50, "P124 amounts judged": 16,
+                    "P125 saved files read": 20},
          "takeover": {"P60 operations on keys": 3000, "P60 bodies of keys compared": 300, "P57 uploads in parts": 5, "P57 copies": 10, "P60 runs of migrate verify judged": 1,
                       "P5 acknowledged commits found in the last log": 0, "P3 reads of a branch": 0},  # a store that takes over a bucket has no legacy hub to load
          "cells": {"P61 saved files read": 300, "P61 amounts judged": 2, "P61 runs of cell retire judged": 3},

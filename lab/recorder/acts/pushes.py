@@ -1,4 +1,4 @@
-"""Owners push with git through the gateways, forced and not, across their switches, while nodes are struck (P59, P124).
+"""Owners push with git through the gateways, forced and not, across their switches, while nodes are struck (P59, P124, P125).
 
 Each branch and tag is judged as a key whose value is a commit.
 """
@@ -113,6 +113,19 @@ class Clone:
         stage.measure("P124", f"the number of steps of a clone that failed ({failures})", len(failures), most=0)
         self.list_refs(folder)
 
+    def export(self, stage: Any) -> None:
+        """The legacy hub must then show the same refs, and serve every file that they lead to."""
+        owner, url = self.owner, f"{self.owner.hub}/{self.repo}"
+        settings = {"TESSERA_URL": owner.gateway(), "TESSERA_TOKEN": "ada", "TESSERA_EXPORT_TOKEN": "ada"}
+        stage.must("P125", "export", self.repo, "--to", url, env=settings)
+        self.list_refs(url)
+        self.git("clone", "-q", "--mirror", url, folder := f"{self.folder}.exported")
+        reachable = self.git("-C", folder, "rev-list", "--all").stdout.split()
+        with owner.at_hub(), owner.noting(promise="P125"):
+            for saved in owner.saved:
+                if saved.commit in reachable:
+                    owner.read(saved)
+
     def read_refs(self, reader: Owner) -> None:
         with reader.op("key-list", repo=self.repo, watched=[f"{self.first_name} {ref}" for ref in REFS]) as entry:
             answer = reader.ask(entry, "GET", f"/api/models/{self.repo}/refs", follow=bool)
@@ -152,6 +165,8 @@ def play(stage: Any) -> None:
     stage.migrate()
     stage.stop_load()
     stage.verify()
+    for clone in sum(clones, []):
+        clone.export(stage)
     stage.estate.kill("legacy")
     stage.collect("--grace", "0s")
     stage.restart(stage.estate.nodes)
