@@ -2831,3 +2831,65 @@ CI stopped at a long line of Python. Its tests then ran by themselves, 56 at onc
 | `a_switch_and_then_a_purge_may_overtake_any_request` | It demanded a 4xx for a commit that the hub has made. | It takes the 503, only with a refusal's state, and passed. |
 | `every_promise_is_kept_through_restores_on_the_cluster` | No switch happened. A restore now pauses the migration, and its operator never resumed. | It resumes, as the guide says. |
 | `every_promise_is_kept_under_faults_on_the_cluster` | [Not traced](bugs/upload_gets_another_xet_hash.md). | None. |
+
+## Own disks, git, and the rights after a switch
+
+The tester was a model that had written none of the product's code. All builds were unoptimised, and the machine's 32 cores had a load of 20 to 150 from other work. So these runs say nothing of speed.
+Every seed was new. [The design of the checks](own-disks-checks.md) has what they found.
+
+### Torture
+
+| Commit | Seed | Store and faults | Result |
+|---|---|---|---|
+| e0dd705f | 536710268 | Ceph: restores, kills and pauses | Passed |
+| a39c8f07 | 397312679 | Disks: all faults that need no repair | **Failed.** [One server with a wrong key failed uploads](bugs/one_wrong_disk_key_stops_uploads.md), in 20 breaches of *served*. |
+| 9bcb896d | 1000601941 | Disks: kills, pauses, and old, empty, rotten, cloned and lost disks | Passed |
+| 9bcb896d | 1070230186 | Disks: old, cloned, swapped and lost disks, and five blackouts | Passed |
+| 4884b762 | 283103429 | Disks: all | **Failed,** with no breach and no audit. A `disks give-up` took effect though the command failed, and was refused when repeated. It can be repeated now, and torture looks at the list. |
+| 4884b762 | 145567299 | Disks: all | Passed |
+| 624c39f5 | 182337139 | Disks: all | Passed |
+| 624c39f5 | 198453532 | Disks: all | Stopped by hand, to relieve the machine |
+| 1708c39a | 445519567 | Disks: all | Passed |
+| 1708c39a | 484792425 | Disks: all | Passed |
+
+### The recorder
+
+*As known* means that its only breaches were purges that are refused until their repository switches.
+
+| Commit | Seed | Store | Acts |
+|---|---|---|---|
+| 48efe8cb | 336703813 | Embedded | `damage` failed as known. |
+| a39c8f07 | 537479940 | Disks | `space` passed. `damage` and `power` failed as known. **`restores` failed,** since a restore on disks was not yet built. |
+| 9bcb896d | 228508213 | Disks | `losses`, `impostors` and `absentees` passed. |
+| 9bcb896d | 821630214 | Disks | `locks` and `shortages` passed. **`pushes` failed:** deleting an absent ref was refused after the switch, where git accepts it. Fixed in 24d03dd5. |
+| 4884b762 | 1042302110 | Disks | **`restores` was stopped by hand.** Uploads hung for 40 s and more after the first restore, because the act had not restarted the disk servers as the guide says. |
+| 4884b762 | 619062307 | Disks | `restores` passed. |
+| 624c39f5 | 151677005 | Disks | **`mistakes` failed** by the act's own fault: it copied etcd while disk servers wrote to it. `shortages` was stopped to relieve the machine. |
+| 1708c39a | 260666651 | Embedded | `pushes`, with its exports, failed as known. |
+
+### The scripts of earlier bugs
+
+On 48efe8cb, 269 of the 281 held. None of the other twelve showed a new loss, wrong answer or hole.
+
+| Scripts | Why they did not hold |
+|---|---|
+| `llama_drops_the_token`, `ollama_cannot_pull` | Those programs were not on the path. |
+| `dead_gateway_stale_cache`, `sha256_repository_stops_the_migration` | Both are known limits. |
+| `retried_folder_upload_undoes_commit`, `undone_deletion_purges_later`, `merged_log_entry_is_missed` | They broke off, as was expected: the first in its control, and the others for want of `--bring-back`. |
+| `restart_while_member_rejoins` | It broke off while it read `/proc`, and held in a second run. |
+| `read_only_cell_stops_collection` | It counts a cell's eight objects of spare room as garbage. A listing of a second run showed no more packs than are wanted. |
+| `config_passes_what_serve_refuses` | It clears `TESSERA_CREATE_STORE`, so its control cannot start. It holds with that variable. |
+| `sorted_listing_reads_everything` | It was not yet fixed, and holds on e0dd705f. |
+| `long_history_holds_readers` | On e0dd705f its resume is fixed. A rename still held a download for 3.2 s at 6,000 commits. |
+
+### The upgrade, the rights, and a second reading
+
+From 0ec98d25 to e0dd705f, all 629 answers were the same at every stage, both embedded and in a rolling upgrade of a cluster. The 16 changes to the command line are in the changelog.
+
+On 4884b762, a token that the hub silently limits to another repository got nothing from 29 kinds of request, git's among them. It tried before the sweep, after a restore of that moment, after the sweep, and without the hub.
+Its owner's token was served by the 22 harmless ones, which shows that those were well formed. The seven that copy or destroy had no such control.
+
+Two changes of tests from the last round were read a second time, and both were too lenient.
+
+- The simulation's exception for a commit that crosses a switch matched a message. It now needs the 503's own error, a commit that the legacy hub has really made, and that nobody saw it take effect.
+- Torture ignored a `migrate resume` that failed after a restore. That now fails the run.
