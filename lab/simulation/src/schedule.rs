@@ -64,6 +64,12 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_SAME_CELL", Story::Copies),
     ("BUG_SECOND_UNCONDITIONAL", Story::Copies),
     ("BUG_SOURCE_UNVERIFIED", Story::Copies),
+    ("BUG_AGE_UNCHECKED", Story::Disks),
+    ("BUG_ONE_LISTING", Story::Disks),
+    ("BUG_SEAL_ONLY_IN_RECORD", Story::Disks),
+    ("BUG_TRUST_OWN_SEAL", Story::Disks),
+    ("BUG_TWO_ACKNOWLEDGEMENTS", Story::Disks),
+    ("BUG_OLD_LIST_IS_SERVED", Story::Disks),
 ];
 
 /// What the nodes of a schedule are doing.
@@ -105,6 +111,8 @@ pub enum Story {
     Listings,
     /// The same as `Collection`, with two copies of each pack, while cells are drained, retired and lost.
     Copies,
+    /// The same as `Collection`, on own disks that are killed, drained, lost and repaired.
+    Disks,
 }
 
 impl Story {
@@ -127,6 +135,7 @@ impl Story {
         Self::Sleepers,
         Self::Listings,
         Self::Copies,
+        Self::Disks,
     ];
 
     /// Its name on the command line.
@@ -149,6 +158,7 @@ impl Story {
             Self::Sleepers => "sleepers",
             Self::Listings => "listings",
             Self::Copies => "copies",
+            Self::Disks => "disks",
         }
     }
 
@@ -169,6 +179,7 @@ impl Story {
             Self::Listings => keys::listings::tell(world).boxed_local(),
             Self::FreezeRace => keys::tell_race(world).boxed_local(),
             Self::Copies => collection::copies::tell(world).boxed_local(),
+            Self::Disks => collection::disks::tell(world).boxed_local(),
             Self::Mistakes => files::mistakes::tell(world).boxed_local(),
             Self::RestoreRace => files::restore_race::tell(world).boxed_local(),
             Self::Healing => files::healing::tell(world).boxed_local(),

@@ -1,0 +1,154 @@
+//! What befalls the machines. Any number are killed, but no more than two ever lose what they had.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use tessera_disk::{DiskId, DiskRecord};
+use tessera_objects::{Bucket, MemoryBucket};
+use tessera_repair::{Order, obey};
+use tokio::time::sleep;
+
+use super::{Disks, MARK_INTERVAL};
+use crate::dice::{below, chance, one_of};
+use crate::fault_profile::FaultInjector;
+use crate::world::{World, at_once};
+
+/// Where a holder keeps an object.
+pub(super) fn file_of(volume: &str, name: &str) -> String {
+    format!("volumes/{volume}/{}", name.replace('_', "__").replace('/', "_-"))
+}
+
+fn files_in(files: &MemoryBucket, prefix: &str) -> Vec<(String, Bytes)> {
+    let names = at_once(files.list(prefix).try_collect::<Vec<_>>());
+    let read = |(name, _): (String, u64)| (name.clone(), at_once(files.get(&name, 0..u64::MAX)));
+    names.into_iter().map(read).collect()
+}
+
+fn put_back(files: &MemoryBucket, prefix: &str, earlier: &[(String, Bytes)]) {
+    files_in(files, prefix).iter().for_each(|(name, _)| at_once(files.delete(name)));
+    for (name, bytes) in earlier.iter().filter(|(name, _)| name.starts_with(prefix)) {
+        at_once(files.put(name, bytes.clone().into()));
+    }
+}
+
+impl Disks {
+    /// Kills, restarts and drains machines, and changes their weather. It never returns.
+    pub(crate) async fn keep_troubling(&self, world: &Arc<World>) {
+        let (pace, drains) = (Duration::from_secs(one_of(&[1, 3, 8])), one_of(&[0, 3, 8]));
+        loop {
+            sleep(pace.mul_f64(tessera_runtime::random())).await;
+            let number = below(self.count());
+            let disks = vec![number.to_string()];
+            match below(10 + drains) {
+                0..2 => {
+                    self.note(world, number, "machines killed");
+                    self.kill(number);
+                }
+                2 if chance(0.3) => {
+                    self.note(world, number, "losses of all power");
+                    self.kill_all();
+                }
+                2..6 => self.start_all(world),
+                6..8 => {
+                    if let Some((_, link)) = &self.machines.lock()[number].server {
+                        *link.weather.lock() = FaultInjector::draw();
+                    }
+                }
+                8..10 => drop(obey(&world.truth, &Order::Activate { disks }).await),
+                _ if obey(&world.truth, &Order::Drain { disks }).await.is_ok() => {
+                    self.note(world, number, "disks drained");
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Harms a machine at some time `within` this. Two holders that both lose writes unseen can hide an
+    /// object, so at most one call of a schedule may say `may_go_unseen`.
+    pub(crate) async fn harm_one(
+        &self,
+        world: &Arc<World>,
+        number: usize,
+        within: Duration,
+        may_go_unseen: bool,
+    ) {
+        let files = self.machines.lock()[number].files.clone();
+        sleep(within.mul_f64(tessera_runtime::random())).await;
+        let (earlier, marks) = (files_in(&files, ""), self.marks_of(world, number));
+        sleep(MARK_INTERVAL * 3).await;
+        let is_behind = self.marks_of(world, number) > marks + 1;
+        self.harmed.lock().extend(self.ids_of(world, number).iter().map(|it| it.id));
+        self.kill(number);
+        match below(if may_go_unseen { 7 } else { 3 }) {
+            0 => {
+                self.note(world, number, "machines lost");
+                self.machines.lock()[number].is_gone = true;
+            }
+            1 if is_behind && self.ids_of(world, number).len() == 1 => {
+                self.note(world, number, "disks put back");
+                put_back(&files, "", &earlier);
+            }
+            1 | 2 => {
+                self.note(world, number, "disks emptied");
+                put_back(&files, "", &[]);
+            }
+            3 => {
+                self.note(world, number, "disks that rotted");
+                for (name, bytes) in
+                    files_in(&files, "volumes/").into_iter().filter(|_| chance(0.5))
+                {
+                    let (mut bytes, at) = (bytes.to_vec(), below(bytes.len()));
+                    bytes[at] ^= 1;
+                    at_once(files.put(&name, bytes.into()));
+                }
+            }
+            _ => {
+                self.note(world, number, "writes lost unseen");
+                put_back(&files, "volumes/", &earlier);
+            }
+        }
+        self.start(world, number);
+    }
+
+    /// Gives up each disk that will never answer again, as the operator would, and lets the others take volumes.
+    pub(crate) async fn give_up_the_lost(&self, world: &World) {
+        for disk in at_once(DiskRecord::all(&world.truth)) {
+            let disks = vec![disk.id.to_string()];
+            let order = match self.is_served(disk.id) {
+                true => Order::Activate { disks },
+                false => Order::GiveUp { disks, lose_data: false },
+            };
+            let _it_may_not_be_silent_yet = obey(&world.truth, &order).await;
+        }
+    }
+
+    pub(crate) fn is_served(&self, disk: DiskId) -> bool {
+        let machines = self.machines.lock();
+        machines.iter().flat_map(|it| &it.server).any(|(bay, _)| bay.id() == Some(disk))
+    }
+
+    /// The files of packs on the machines that are left.
+    pub(crate) fn packs_left(&self) -> Vec<String> {
+        let machines = self.machines.lock();
+        let files =
+            machines.iter().filter(|it| !it.is_gone).flat_map(|it| files_in(&it.files, "volumes/"));
+        files.map(|(name, _)| name).filter(|it| !it.contains("_-plain")).collect()
+    }
+
+    fn ids_of(&self, world: &World, number: usize) -> Vec<DiskRecord> {
+        let mut all = at_once(DiskRecord::all(&world.truth));
+        all.retain(|it| it.site.address == number.to_string());
+        all
+    }
+
+    fn marks_of(&self, world: &World, number: usize) -> u64 {
+        self.ids_of(world, number).iter().map(|it| it.proof.count).sum()
+    }
+
+    fn note(&self, world: &World, number: usize, what: &'static str) {
+        world.trace.note("world", format_args!("{what}: disk-{number}"));
+        world.trace.count(what, 1);
+    }
+}
