@@ -236,6 +236,35 @@ async fn a_restore_names_missing_disks_before_it_calls_a_file_lost_on_the_cluste
 }
 
 #[tokio::test]
+async fn a_pack_that_only_one_holder_has_not_deleted_is_copied_on_the_cluster() -> Result<()> {
+    let site = Site::start(4, &[("TESSERA_REPAIR_AFTER", "1h")]).await?;
+    let sha256 = site.push(0).await?;
+    site.run("backup create monday.backup --config FILE").await?;
+    let (names, packs) = (site.cluster.disk_servers(), |it: &str| packs_in(&site.cluster.data(it)));
+    let holder =
+        names.iter().find(|it| packs(it).is_ok_and(|it| !it.is_empty())).context("none")?;
+    let doomed = packs(holder)?;
+    eventually("the logs are on four machines", async || Ok(site.places().await?.len() == 4))
+        .await?;
+    site.cluster.kill(holder).await?;
+    site.model().purge(&sha256).await?;
+    site.run("gc run --grace 0s").await?;
+    site.lose_etcd().await?;
+    for name in &names {
+        ensure!(name == holder || packs(name)?.is_empty(), "{name} has kept the pack");
+        site.cluster.kill(name).await?;
+        site.cluster.start(name).await?;
+    }
+
+    site.run("backup restore monday.backup --config FILE --bring-back *").await?;
+    let all = names.iter().map(|it| packs(it)).collect::<Result<Vec<_>>>()?.concat();
+    ensure!(all.iter().filter(|it| !doomed.contains(it)).count() == 3, "{all:?}");
+    site.start_node().await?;
+    site.cluster.kill(holder).await?;
+    site.ensure_files(0..1).await
+}
+
+#[tokio::test]
 async fn a_takeover_stops_the_running_nodes_and_the_disks_follow_it_on_the_cluster() -> Result<()> {
     let site = Site::start(4, &[]).await?;
     site.push(0).await?;
