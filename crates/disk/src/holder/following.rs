@@ -95,8 +95,10 @@ impl Holder {
 
     /// Like [`Self::follow`], within a change.
     pub(super) async fn obey(&self, id: VolumeId) -> Result<VolumeRecord> {
-        let (membership, volume) = (self.membership()?, self.volume(id));
+        let volume = self.volume(id);
         let _turn = volume.following.lock().await;
+        // Those who have waited must not each wait again for a metadata store that has been replaced.
+        let membership = self.membership()?;
         let held = volume.record.lock().clone();
         let record = self.agree(&membership, id, held.as_ref()).await?;
         let is_named = record.disks().any(|disk| disk == self.id);

@@ -16,7 +16,7 @@ use tessera_metadata::Metadata;
 use tessera_objects::Bucket;
 use tessera_places::{COPIES, LocalDirectory, Member, PlaceList, PlacesBucket, choose};
 use tessera_runtime::{Timestamp, fault};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::directory::{Addresses, PlacesRecord};
 use super::found_bucket::{FoundBucket, FoundVolumes};
@@ -153,6 +153,26 @@ impl FoundDisks {
         let calls = stream::iter(Vec::from_iter(self.answering.iter().map(hasten)));
         calls.buffer_unordered(DISKS_AT_ONCE).boxed().count().await;
         Ok(())
+    }
+
+    /// The addresses of the servers that answer, but do not join the store at `epoch` within a few seconds.
+    pub async fn servers_left_behind(&self, epoch: u64) -> BTreeSet<String> {
+        let (connector, deadline) = (&*self.addresses.connector, Instant::now() + PATIENCE);
+        let look = |id: &DiskId| {
+            let disk = &self.disks[id];
+            async move {
+                while describe(connector, disk, PATIENCE).await.is_ok_and(|it| it.epoch < epoch) {
+                    if Instant::now() >= deadline {
+                        return Some(disk.site.address.clone());
+                    }
+                    sleep(PATIENCE / 20).await;
+                }
+                None
+            }
+        };
+        let looks = stream::iter(Vec::from_iter(self.answering.iter().map(look)));
+        let late: Vec<_> = looks.buffer_unordered(DISKS_AT_ONCE).boxed().collect().await;
+        late.into_iter().flatten().collect()
     }
 
     /// A disk's own server may have written its record already, and then knows better where it is.

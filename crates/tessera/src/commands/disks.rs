@@ -154,6 +154,12 @@ pub(super) fn summary(status: &Status) -> Vec<(&'static str, String)> {
             survey.one_copy, survey.no_copy
         ),
     };
+    let lost = match *places < tessera_disk::COPIES {
+        true => {
+            "; TOO FEW to write. If over two are gone for good, see `--lost-cell` in docs/backup.md"
+        }
+        false => "",
+    };
     let copying = format!(
         "{} volume(s) now; {} so far, and {} damaged copies replaced",
         survey.moving,
@@ -163,7 +169,7 @@ pub(super) fn summary(status: &Status) -> Vec<(&'static str, String)> {
     let mut lines = vec![
         ("Disks", format!("{up} of {all} up, with {free} of {total} free")),
         ("Volumes", format!("{}; {short}", survey.volumes)),
-        ("Logs", format!("on {places} of {wanted_places} disks")),
+        ("Logs", format!("on {places} of {wanted_places} disks{lost}")),
         ("Copying", copying),
     ];
     if *places < tessera_disk::COPIES {

@@ -169,8 +169,14 @@ pub(super) async fn run(
         output.note("A revocation, a block or a removal that only a lost cell had logged cannot be repeated.");
     }
     let mut value = report(&store, settled, output);
-    if engines.has_disks() {
+    if let Some(found) = engines.disks.found() {
         value["missing_disks"] = missing_disks.into();
+        for address in found.servers_left_behind(epoch).await {
+            eprintln!(
+                "WARNING: the disk server {address} has not joined this store, so it takes no \
+                 packs; give it these settings, and restart it"
+            );
+        }
     }
     Ok(value)
 }

@@ -19,13 +19,15 @@ async fn lost_machines_show_until_others_have_taken_their_place() -> Result<()> 
     model_at(&node).create(false).await?;
     push(&model_at(&node), 0).await?;
     until(&node, "tessera_disks_up", |it| it == 4).await?;
+    until(&node, "tessera_disks_missing_places", |it| it == 0).await?;
     let status = node.operator.run(&["status"]).await?;
     ensure!(status.contains("4 of 4 up") && status.contains("none is short"), "{status}");
 
     disks.servers[..3].iter_mut().for_each(|it| it.kill());
     until(&node, "tessera_disks_endangered_volumes", |it| it > 0).await?;
-    ensure!(node.operator.counter("tessera_disks_missing_places").await? > 0);
+    until(&node, "tessera_disks_missing_places", |it| it >= 2).await?;
     ensure!(node.operator.run(&["status"]).await?.contains("SHORT OF COPIES"));
+    ensure!(node.operator.run(&["disks", "list"]).await?.contains("TOO FEW"));
     ensure!(node.operator.status().await?["disks"]["short_of_copies"] != 0);
 
     for server in &mut disks.servers[..2] {

@@ -283,6 +283,22 @@ async fn a_takeover_stops_the_running_nodes_and_the_disks_follow_it_on_the_clust
 }
 
 #[tokio::test]
+async fn a_restore_warns_of_the_servers_that_stay_with_the_old_store() -> Result<()> {
+    let (disks, new) = (DiskServers::start(3).await?, TempDir::new()?);
+    let node = disks.node().start().await?;
+    let mut said = String::new();
+    for (verb, data) in [("create", disks.data.path()), ("restore", new.path())] {
+        let mut command = node.operator.command(&["backup", verb, "file", "--objects", "disks"])?;
+        command.arg("--data").arg(data).envs(DiskServers::KEYS).current_dir(&new);
+        let output = command.output().await?;
+        said = String::from_utf8(output.stderr)?;
+        ensure!(output.status.success(), "{said}");
+    }
+    ensure!(said.matches("has not joined this store").count() == 3, "{said}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_wrong_key_is_named_and_does_not_pass_for_lost_disks() -> Result<()> {
     let disks = DiskServers::start(3).await?;
     let node = disks.node().start().await?;
