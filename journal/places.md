@@ -47,9 +47,9 @@ Newcomers are filled before the closing. The price is that they may hold an entr
 
 The random schedules in `crates/places/tests/` run writers, readers, two sweepers and two changers over links that lose and delay. They passed 16 seeds at once, and we took the code for right. It had two bugs.
 
-- **Seed 345** lost an acknowledged write. A deletion's first attempt left a tombstone with a high version at one place. Its second attempt did not hear that place, found nothing to delete, and succeeded. The next write got a lower version, and the tombstone later won.
+- **Seed 345** [lost an acknowledged write](bugs/first_attempt_outranks_a_later_write.md). A deletion's first attempt left a tombstone with a high version at one place. Its second attempt did not hear that place, found nothing to delete, and succeeded. The next write got a lower version, and the tombstone later won.
   Attempts now remember each other. 3,000 seeds passed after that.
-- **The model, written after those 3,000 seeds, failed with no bug planted.** A place answered a read before it got the tombstone, and the others answered after the sweep. We had argued that such a read overlaps the deletion, but it can begin after that was acknowledged.
+- **The model, written after those 3,000 seeds, [failed with no bug planted](bugs/read_across_a_sweep_finds_deleted_entry.md).** A place answered a read before it got the tombstone, and the others answered after the sweep. We had argued that such a read overlaps the deletion, but it can begin after that was acknowledged.
   A read that meets a higher floor, and an entry that fewer than three places have, now begins again. The schedules had missed it because it needs a slow read, a place that missed the deletion, and a whole sweep in between.
 
 Two planted bugs needed over a hundred seeds, so they have scripted tests instead.

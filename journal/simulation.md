@@ -109,3 +109,33 @@ Edges include those of libraries. The router is dear under the sanitizer, so `re
 explored for its size, and its coverage grew by 3% in the second half; the parsers of commits and ranges have
 property tests of their own too. The guided run uses the best SIMD kernel that the processor has, and
 a property test compares them all.
+
+## Own disks
+
+The story `disks` runs the real holders, cell, repair and keeper of the places on five to seven machines. Every call to a disk passes through its caller's link, and each server has a link of its own.
+Machines are killed and drained, all lose power, and up to two are lost, emptied, put back, rotted or robbed of their last writes. After every write, each acknowledged object must be on every complete holder that has come to no harm.
+
+The other stories have no background work, so a stall of three days costs nothing. Here the workers ask the disks every half second. So the storm is cut off after 30 s, and everything is stopped for the eight days in which late calls land.
+A schedule still makes some 7,000 calls, and the tests run a twentieth as many as of the others.
+
+Its first 11 schedules showed two faults, neither of which lost anything:
+
+- A disk that got a new id did not offer a copy whose record had not changed, until its next comparison half an hour later. The check that no pack is left on any disk found it.
+- A repair whose keeper failed, but was not yet taken for silent, ended as done and began again at once, a hundred times a second. No check found that; it showed in the same trace.
+
+Two failures were the story's own. It harmed one machine twice, and so made files without their record. And it rotted the only copy of a write that had failed, which holds a repair up as it should.
+1,000 further schedules then passed, from seeds 126 and 1,000 on, before the check on old disks was added.
+
+It catches `BUG_SEAL_ONLY_IN_RECORD` at its 6th schedule, `BUG_AGE_UNCHECKED` at its 12th, and `BUG_OLD_LIST_IS_SERVED` at its 56th. `BUG_ONE_LISTING`, `BUG_TRUST_OWN_SEAL` and `BUG_TWO_ACKNOWLEDGEMENTS` did not show in a search of 200 s each, which was some 70 schedules,
+and are left to the tests of their crates. The story has no restore.
+
+`tests/many_disks.rs` counts calls instead:
+
+| Calls to disks, and to the metadata | 10 disks | 1,000 disks |
+|---|---|---|
+| 20 uploads of 100 kB | 60, 187 | 60, 195 |
+| Their downloads at another node | 40, 55 | 40, 60 |
+| A log's entry | 10, 0 | 10, 0 |
+| An idle worker's minute | 315, 20 | 315, 20 |
+
+A node's start reads both tables, and the one worker that leads asks every disk. Those do grow, and are not counted.

@@ -19,7 +19,7 @@ use crate::{Promise, Violation, collection, keys, migration};
 /// In virtual time. A story that is still going by then is waiting for something that never comes.
 const LONGEST_STORY: Duration = Duration::from_secs(60 * 24 * 3600);
 
-/// Every bug of the models of collection and migration, and some of healing, restores, buckets and second copies, with the story that exposes it soonest.
+/// Every bug of the models of collection and migration, and some of healing, restores, buckets, second copies and own disks, with the story that exposes it soonest.
 pub const BUGS: &[(&str, Story)] = &[
     ("BUG_CHECK_BEFORE_PIN", Story::Collection),
     ("BUG_COMMIT_UNFENCED", Story::Collection),
@@ -65,10 +65,7 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_SECOND_UNCONDITIONAL", Story::Copies),
     ("BUG_SOURCE_UNVERIFIED", Story::Copies),
     ("BUG_AGE_UNCHECKED", Story::Disks),
-    ("BUG_ONE_LISTING", Story::Disks),
     ("BUG_SEAL_ONLY_IN_RECORD", Story::Disks),
-    ("BUG_TRUST_OWN_SEAL", Story::Disks),
-    ("BUG_TWO_ACKNOWLEDGEMENTS", Story::Disks),
     ("BUG_OLD_LIST_IS_SERVED", Story::Disks),
 ];
 

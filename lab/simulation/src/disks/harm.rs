@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use tessera_disk::{DiskId, DiskRecord};
+use tessera_disk::{COPIES, DiskId, DiskRecord};
 use tessera_objects::{Bucket, MemoryBucket};
 use tessera_repair::{Order, obey};
 use tokio::time::sleep;
@@ -88,6 +88,7 @@ impl Disks {
             }
             1 if is_behind && self.ids_of(world, number).len() == 1 => {
                 self.note(world, number, "disks put back");
+                self.old.lock().extend(self.ids_of(world, number).iter().map(|it| it.id));
                 put_back(&files, "", &earlier);
             }
             1 | 2 => {
@@ -96,9 +97,10 @@ impl Disks {
             }
             3 => {
                 self.note(world, number, "disks that rotted");
-                for (name, bytes) in
-                    files_in(&files, "volumes/").into_iter().filter(|_| chance(0.5))
-                {
+                // The only copy of a write that has failed would hold its volume's repair up until a collection.
+                let mut sound = files_in(&files, "volumes/");
+                sound.retain(|(name, _)| self.copies_of(name) >= COPIES && chance(0.5));
+                for (name, bytes) in sound {
                     let (mut bytes, at) = (bytes.to_vec(), below(bytes.len()));
                     bytes[at] ^= 1;
                     at_once(files.put(&name, bytes.into()));
@@ -135,6 +137,10 @@ impl Disks {
         let files =
             machines.iter().filter(|it| !it.is_gone).flat_map(|it| files_in(&it.files, "volumes/"));
         files.map(|(name, _)| name).filter(|it| !it.contains("_-plain")).collect()
+    }
+
+    fn copies_of(&self, file: &str) -> usize {
+        self.machines.lock().iter().filter(|it| !files_in(&it.files, file).is_empty()).count()
     }
 
     fn ids_of(&self, world: &World, number: usize) -> Vec<DiskRecord> {

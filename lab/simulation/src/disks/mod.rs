@@ -22,6 +22,7 @@ use tessera_ownership::DiskPlaces;
 use tessera_volumes::{Settings, Volumes};
 
 use self::medium::SlowMedium;
+use crate::Promise;
 use crate::dice::one_of;
 use crate::link::{Kind, Link};
 use crate::world::{World, at_once};
@@ -35,6 +36,8 @@ pub(crate) struct Disks {
     sent: Mutex<BTreeMap<String, Bytes>>,
     /// The disks that the story has robbed of something.
     harmed: Mutex<BTreeSet<DiskId>>,
+    /// Those of them that were put back to before their last mark.
+    old: Mutex<BTreeSet<DiskId>>,
     /// The objects that were acknowledged, and that no record names.
     pub(crate) owed: Mutex<Vec<String>>,
     volume_bytes: u64,
@@ -50,8 +53,8 @@ struct Machine {
 impl Disks {
     pub(crate) fn new(machines: usize) -> Self {
         let machines = Vec::from_iter((0..machines).map(|_| Machine::default())).into();
-        let (sent, harmed, owed) = Default::default();
-        Self { machines, sent, harmed, owed, volume_bytes: one_of(&[100, 1 << 20, 1 << 30]) }
+        let (sent, harmed, old, owed) = Default::default();
+        Self { machines, sent, harmed, old, owed, volume_bytes: one_of(&[100, 1 << 20, 1 << 30]) }
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -166,7 +169,13 @@ impl Line for DiskLine {
             }
             let server = number.and_then(|number| disks.machines.lock()[number].server.clone());
             let Some((bay, link)) = server else { return Answer(None) };
-            Answer(link.life.run_until_cancelled(bay.answer(disk, request, body)).await)
+            let answer = link.life.run_until_cancelled(bay.answer(disk, request, body)).await;
+            let denies =
+                matches!(answer, Some(Ok((Reply::Listing(_), _)) | Err(Error::NotFound { .. })));
+            if denies && disks.old.lock().contains(&disk) {
+                world.violate(Promise::Saved, format!("the old disk {disk} says what it lacks"));
+            }
+            Answer(answer)
         };
         match self.link.call(kind, || format!("{call} at {number:?}"), effect).await {
             Ok(Answer(Some(answer))) => answer,
