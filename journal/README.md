@@ -133,6 +133,7 @@ The testers and reviewers that these pages name are models.
 | | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |
 | | [One format level](format-level.md) | That an embedded store's processes are upgraded together. |
 | | [A benchmark for a thousand machines](visits.md) | That a late cluster has busy processors. |
+| | [The main job on own disks](main-job-on-disks.md) | That the processor was the limit, and that `lto = "off"` only saves time. |
 | | [A cluster on one machine, and its busy cell](busy-cells.md) | That the disk was the limit, and that a quicker build would do for measuring. |
 | | [What an idle node costs](idle-nodes.md) | |
 | | [The main job on separate machines](separate-machines.md) | That front gateways carry few bytes. |
