@@ -32,7 +32,7 @@ No run lost a file or gave wrong bytes. [The runs are listed](fault-runs.md#own-
 ## Wrong guesses
 
 - **That stopping the nodes stops all writes.** The act `mistakes` copied etcd's disks with the disk servers running. Their next marks were acknowledged writes that the copy lacked, so they rightly stopped the group when it was put back.
-- **That ports from 7200 were free.** A laboratory cluster takes a block of 800 at random, and one block begins there. Three older acts had one chance in twenty of a collision.
+- **That ports from 7200 were free.** A laboratory cluster takes a block of 800 at random, and one block begins there. Two older acts had one chance in twenty of a collision.
 
 ## Not checked
 
