@@ -2851,10 +2851,13 @@ Every seed was new. [The design of the checks](own-disks-checks.md) has what the
 | 624c39f5 | 198453532 | Disks: all | Stopped by hand, to relieve the machine |
 | 1708c39a | 445519567 | Disks: all | Passed |
 | 1708c39a | 484792425 | Disks: all | Passed |
+| 1708c39a | 674064895 | Disks: all | Passed |
+| 1708c39a | 908795119 | Disks: all | Passed |
+| f8cdd1be | 1071131502 | Disks: a restore, kills, a pause and an empty disk | Passed |
 
 ### The recorder
 
-*As known* means that its only breaches were purges that are refused until their repository switches.
+*As known* means that its only breaches were ones that the documents own to. Most are purges that are refused until their repository switches.
 
 | Commit | Seed | Store | Acts |
 |---|---|---|---|
@@ -2866,6 +2869,8 @@ Every seed was new. [The design of the checks](own-disks-checks.md) has what the
 | 4884b762 | 619062307 | Disks | `restores` passed. |
 | 624c39f5 | 151677005 | Disks | **`mistakes` failed** by the act's own fault: it copied etcd while disk servers wrote to it. `shortages` was stopped to relieve the machine. |
 | 1708c39a | 260666651 | Embedded | `pushes`, with its exports, failed as known. |
+| 1708c39a | 1032522095 | Disks | `mistakes` and `shortages` passed. `pushes` failed as known. On etcd groups that had gone back, `backup create` neither wrote nor refused within 30 s. |
+| f8cdd1be | 846336575 | Disks | `members` passed. `load`, `rights` and `newcomers` failed as known. `load` had 50,656 requests and 34 faults. |
 
 ### The scripts of earlier bugs
 
@@ -2882,9 +2887,11 @@ On 48efe8cb, 269 of the 281 held. None of the other twelve showed a new loss, wr
 | `sorted_listing_reads_everything` | It was not yet fixed, and holds on e0dd705f. |
 | `long_history_holds_readers` | On e0dd705f its resume is fixed. A rename still held a download for 3.2 s at 6,000 commits. |
 
+The 98 scripts of losses and security ran again on f8cdd1be. All held but the two that need `--bring-back`.
+
 ### The upgrade, the rights, and a second reading
 
-From 0ec98d25 to e0dd705f, all 629 answers were the same at every stage, both embedded and in a rolling upgrade of a cluster. The 16 changes to the command line are in the changelog.
+From 0ec98d25 to e0dd705f, and again to f8cdd1be, all 629 answers were the same at every stage, both embedded and in a rolling upgrade of a cluster. The 16 changes to the command line are in the changelog.
 
 On 4884b762, a token that the hub silently limits to another repository got nothing from 29 kinds of request, git's among them. It tried before the sweep, after a restore of that moment, after the sweep, and without the hub.
 Its owner's token was served by the 22 harmless ones, which shows that those were well formed. The seven that copy or destroy had no such control.
