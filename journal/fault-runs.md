@@ -2900,3 +2900,10 @@ Two changes of tests from the last round were read a second time, and both were 
 
 - The simulation's exception for a commit that crosses a switch matched a message. It now needs the 503's own error, a commit that the legacy hub has really made, and that nobody saw it take effect.
 - Torture ignored a `migrate resume` that failed after a restore. That now fails the run.
+
+### The whole suite
+
+| Commit | Load | Result |
+|---|---|---|
+| d85800d1 | 30 to 160 | 2,849 of 2,856 passed. Five failures were the tests' own, or followed a change of behaviour. Two were older bugs that show by chance: [a reader that waits for a dead cell](bugs/reader_waits_for_a_dead_cell.md), and [a collection that loses its cap](bugs/dead_helpers_take_the_cap.md). |
+| d1ca0ecb | 20 to 60 | All of `.ci/run` passed, with 2,874 tests. |

@@ -79,3 +79,19 @@ and are back. Niceness 19 does seem to spare short reads, but on a full node it 
 it is a setting (`upload_niceness`) and not the default. That p99 belongs to the longest files, which use whatever the
 cores have left. The legacy stand-in makes up every migrated byte on those same cores, and no priority of ours governs
 it. Next we would move it to others, to see how much of the rest is ours.
+
+## A legacy hub with one core
+
+`measure migration-cost --legacy-cores 1` keeps the hub on one core, and all else on the others. **It has not yet run on a quiet machine, so the target of 1.25 is not shown.**
+Two runs were made on a busy machine, with a poorly optimised build from before [tokens were tried after the switch](../docs/legacy-rights.md#after-the-switch).
+
+| Load | p99 of all pulls, without and with migration | Ratio |
+|---|---|---|
+| 1 Gb/s, one pair | 432 and 450 ms | 1.04 |
+| 4 Gb/s, two pairs | 217 and 712 ms | **3.3** |
+
+At 4 Gb/s the pulls of switched repositories suffered as much as the others, so the hub may not be the cause. There was no control with a free hub.
+
+We also logged which requests of a whole migration and its `verify` take no turn under `request-rate`. Of about 670, those were 49 under seals, which book their turns beforehand, and about 20 that do not grow with the repositories.
+The bytes of files are not counted, since they have their own limit. `every_request_of_a_whole_migration_counts_against_the_limit` now counts every route.
+Nothing yet gives a client's request the hub before a worker's, beyond the window that shrinks when users' reads slow down.
