@@ -2907,3 +2907,4 @@ Two changes of tests from the last round were read a second time, and both were 
 |---|---|---|
 | d85800d1 | 30 to 160 | 2,849 of 2,856 passed. Five failures were the tests' own, or followed a change of behaviour. Two were older bugs that show by chance: [a reader that waits for a dead cell](bugs/reader_waits_for_a_dead_cell.md), and [a collection that loses its cap](bugs/dead_helpers_take_the_cap.md). |
 | d1ca0ecb | 20 to 60 | All of `.ci/run` passed, with 2,874 tests. |
+| 3bf09ecb | Only the suite | 2,878 of 2,879 passed. `every_bug_planted_in_own_disks_is_caught` met [a repair that does not end](bugs/volume_stays_unsettled.md), and the story on disks was taken out. |
