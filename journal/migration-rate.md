@@ -91,6 +91,7 @@ Two runs were made on a busy machine, with a poorly optimised build from before 
 | 4 Gb/s, two pairs | 217 and 712 ms | **3.3** |
 
 At 4 Gb/s the pulls of switched repositories suffered as much as the others, so the hub may not be the cause. There was no control with a free hub.
+Six runs of 3bf09ecb on a quiet machine, with a free hub and with one core, all passed the 200 s that we had given them and left no figures. Each had four estates to prepare, and the benchmark now waits for the examination of tokens, which took about a minute in other runs. We did not rule out a hang.
 
 We also logged which requests of a whole migration and its `verify` take no turn under `request-rate`. Of about 670, those were 49 under seals, which book their turns beforehand, and about 20 that do not grow with the repositories.
 The bytes of files are not counted, since they have their own limit. `every_request_of_a_whole_migration_counts_against_the_limit` now counts every route.
