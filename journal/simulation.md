@@ -112,7 +112,7 @@ a property test compares them all.
 
 ## Own disks
 
-**This story is not in the tree.** Its seed 2009 fails with no bug planted, [which is not traced](bugs/volume_stays_unsettled.md). It is [a patch](trials/simulation-on-own-disks.patch) for the commit that took it out.
+**This story is not in the tree.** Its seed 2009 fails with no bug planted, [by a fault of the repair](bugs/volume_stays_unsettled.md). It is [a patch](trials/simulation-on-own-disks.patch) for the commit that took it out.
 
 The story `disks` runs the real holders, cell, repair and keeper of the places on five to seven machines. Every call to a disk passes through its caller's link, and each server has a link of its own.
 Machines are killed and drained, all lose power, and up to two are lost, emptied, put back, rotted or robbed of their last writes. After every write, each acknowledged object must be on every complete holder that has come to no harm.
