@@ -54,6 +54,9 @@ pub struct Recipe {
     pub least_edit_bytes: u64,
     /// How much of the first version is one run of zeros, in percent.
     pub zero_percent: u8,
+    /// So many zeros follow the weights of every version.
+    #[serde(default)]
+    pub padding_bytes: u64,
     /// If set, the first version repeats its first so many bytes of weights to its end.
     #[serde(default)]
     pub period_bytes: Option<u64>,
@@ -74,6 +77,7 @@ impl Recipe {
             shared_percent: 75,
             least_edit_bytes: LEAST_EDIT_BYTES,
             zero_percent: 0,
+            padding_bytes: 0,
             period_bytes: None,
             version: 0,
             fork: None,
@@ -109,6 +113,7 @@ impl Recipe {
         for version in 1..=self.version {
             self.train(&mut body, &mut self.dice(version));
         }
+        body.replace(body.length(), 0, None, align(self.padding_bytes));
         Checkpoint::new(self.precision, self.header(body.length()), body.0)
     }
 

@@ -70,3 +70,14 @@ fn a_flipped_bit_is_noticed_at_every_offset() {
     }
     assert!(!checkpoint.matches(checkpoint.size(), &[0]));
 }
+
+#[test]
+fn padded_files_of_unrelated_chains_share_a_chunk() {
+    let counter = DedupCounter::default();
+    for seed in 0..20 {
+        let recipe = Recipe { padding_bytes: 256 << 10, ..Recipe::new(seed, 1 << 20) };
+        let checkpoint = recipe.version(2).build();
+        let shared = checkpoint.size() - counter.add(&checkpoint);
+        assert!(seed == 0 || shared >= 128 << 10, "{seed}: {shared}");
+    }
+}

@@ -26,6 +26,8 @@ const TEAMS: usize = 15;
 /// The accounts are numbered: the teams, and then the giant.
 const GIANT: usize = TEAMS;
 pub(crate) const OWNERS: usize = TEAMS + 1;
+/// Two of the longest chunks, so that one lies whole in it wherever the one before ends.
+const COMMON_BYTES: u64 = 256 << 10;
 const ONE_FORK_IN: usize = 7;
 /// The backlog is a little more than the run can migrate, so that migration lasts throughout.
 const BACKLOG_MARGIN: f64 = 1.05;
@@ -63,8 +65,14 @@ pub(crate) struct Estate {
 impl Estate {
     pub(crate) fn of(workload: &Workload) -> Self {
         let backlog_bytes = workload.read_bytes() * MIGRATION_SHARE * BACKLOG_MARGIN;
-        let estate =
+        let mut estate =
             Self::new(workload.seed, workload.shape.least_estate_bytes as f64, backlog_bytes);
+        for model in estate.models.iter_mut().filter(|_| workload.shape.common_chunk) {
+            model.chain.padding_bytes = COMMON_BYTES;
+            for (version, checkpoint) in (0..).zip(&mut model.versions) {
+                *checkpoint = model.chain.version(version).build().into();
+            }
+        }
         let round_bytes: u64 = estate.models.iter().map(|model| model.versions[0].size()).sum();
         let rounds = workload.read_bytes() * PUSH_SHARE / round_bytes as f64;
         Self { pushed_versions: rounds.ceil() as u32, ..estate }

@@ -64,6 +64,10 @@ pub(crate) struct Shape {
     /// Gives half of all pulls to one file.
     #[arg(long)]
     pub(crate) hot_file: bool,
+    /// Ends every file with zeros, so that all of them share one chunk.
+    #[arg(long)]
+    #[serde(default)]
+    pub(crate) common_chunk: bool,
     /// Makes the Xet pulls as `tessera pull` would, and not as hf_xet does. The report says so.
     #[arg(long)]
     #[serde(default)]

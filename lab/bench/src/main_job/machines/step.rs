@@ -39,25 +39,46 @@ pub(super) fn steps(runs: &[Run], load_seconds: u64) -> Vec<Step> {
         Step { run, phase, limit: Duration::from_secs(seconds) }
     };
     let (mut steps, mut previous) = (vec![step(None, Phase::StartEngines)], None::<&Run>);
-    for (number, run) in runs.iter().enumerate() {
-        let mut phases = Vec::new();
+    let mut add =
+        |run, phases: &[Phase]| steps.extend(phases.iter().map(|&phase| step(Some(run), phase)));
+    let mut runs = runs.iter().enumerate().peekable();
+    while let Some((number, run)) = runs.next() {
         if run.kind == Kind::Main {
             let differs =
                 |it: &Run| (&it.program, &it.environment) != (&run.program, &run.environment);
-            phases.extend(previous.is_some_and(differs).then_some(Phase::StopNodes));
-            phases.extend([Phase::StartNodes, Phase::Prepare]);
+            add(number, previous.is_some_and(differs).then_some(Phase::StopNodes).as_slice());
+            add(number, &[Phase::StartNodes, Phase::Prepare]);
+            // Machines are paid for by the minute, so nginx runs while the tokens go stale.
+            if let Some((reference, _)) = runs.next_if(|(_, next)| next.kind == Kind::Nginx) {
+                add(reference, &[Phase::Play, Phase::Report]);
+            }
         }
         if run.kind.needs_nodes() {
-            phases.extend([Phase::StopNodes, Phase::MakeCold]);
+            add(number, &[Phase::StopNodes, Phase::MakeCold]);
             previous = Some(run);
         }
-        phases.extend([Phase::Play, Phase::Report]);
-        steps.extend(phases.into_iter().map(|phase| step(Some(number), phase)));
+        add(number, &[Phase::Play, Phase::Report]);
     }
     steps
 }
 
-/// The first step of the run that follows this step's, or the end.
+/// The step after the last one of this step's run.
 pub(super) fn next_run(steps: &[Step], step: usize) -> usize {
-    (step..steps.len()).find(|&later| steps[later].run != steps[step].run).unwrap_or(steps.len())
+    let last = steps.iter().rposition(|it| Some(it.run) == steps.get(step).map(|it| it.run));
+    last.map_or(steps.len(), |last| last + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nginx_runs_between_a_main_jobs_preparation_and_its_load() {
+        let steps = steps(&["1", "1,nginx", "1,pulls"].map(|it| it.parse().unwrap()), 5);
+        let of = |phase| Vec::from_iter((0..steps.len()).filter(|&it| steps[it].phase == phase));
+        let (prepared, played) = (of(Phase::Prepare)[0], of(Phase::Play));
+        assert_eq!(Vec::from_iter(played.iter().map(|&it| steps[it].run.unwrap())), [1, 0, 2]);
+        assert_eq!(played[0], prepared + 1);
+        assert_eq!(steps[next_run(&steps, prepared)].run, Some(2));
+    }
 }
