@@ -4,15 +4,18 @@
 //! Invariant (kept): no verification passes with a token that is forbidden to write to a repository
 //! that it sees, unless the operator says that it is closed (`compare.rs`), or that still fails to see one that a user's token saw (here).
 //! A token is *proved* once it may write to a repository that its holder has no ordinary right to.
+//! If it has once failed to see a private repository, it must also see one now.
 //! No verification releases the hub with an unproved token, unless the operator has waived that for
 //! this very token.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, RepositoryName};
-use tessera_legacy::{Error as LegacyError, Identity, LegacyHub};
+use tessera_catalog::{Catalog, Kind, RepositoryName};
+use tessera_legacy::{Error as LegacyError, Identity, LegacyHub, Listed};
 use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_migration::{CompletenessEvidence, HOME, Orders, Waivers};
 
@@ -50,6 +53,16 @@ impl Record for Impostor {
     const TABLE: &'static str = tessera_metadata::table!("migration-impostor", First);
 }
 
+/// What the hub now shows of a token that once failed to see a private repository.
+enum Sight {
+    /// It sees that one, or that one is gone and it sees another's.
+    Restored,
+    /// That one is gone, and it sees no other. There may be none.
+    Unknown,
+    /// It still does not see that one.
+    Lacking,
+}
+
 /// The proof in favour of one token. It is kept, since that repository may be deleted later.
 #[derive(Serialize, Deserialize)]
 struct Proved {
@@ -63,6 +76,10 @@ impl Record for Proved {
 /// Whether a token's holder acts for this owner, and so needs no operator's rights there.
 pub(crate) fn is_holders(holder: &Identity, owner: &str) -> bool {
     holder.user == owner || holder.organisations.contains_key(owner)
+}
+
+fn is_anothers(holder: Option<&Identity>, name: &RepositoryName) -> bool {
+    holder.is_none_or(|holder| !is_holders(holder, name.owner()))
 }
 
 /// The repositories on which to try a token: first one of each owner's, and then the rest. Each
@@ -110,10 +127,7 @@ impl OperatorToken {
         if holder.is_some() {
             self.refusals.note_operator_named().await?;
         }
-        let is_anothers = |name: &&RepositoryName| {
-            holder.as_ref().is_none_or(|holder| !is_holders(holder, name.owner()))
-        };
-        let others = trial_order(listed.into_iter().filter(is_anothers));
+        let others = trial_order(listed.into_iter().filter(|it| is_anothers(holder.as_ref(), it)));
         if holder.is_none() && others.is_empty() {
             return Err(LegacyError::OperatorRejected.into());
         }
@@ -128,16 +142,19 @@ impl OperatorToken {
             let problem = format!("TESSERA_LEGACY_TOKEN may not write to it, {ADVICE}");
             (proof, against) = (None, Some((name.clone(), problem)));
         }
-        // A token that had only lost its role for a while sees that private repository again.
-        if let Some(found) = self.metadata.get(&self.token_key::<Impostor>()).await?
-            && !self
-                .lookups
-                .incarnation_there(&found.value.hidden)
-                .await?
-                .is_some_and(|it| it.private)
-        {
-            let problem = format!("TESSERA_LEGACY_TOKEN cannot see it, {ADVICE}");
-            (proof, against) = (None, Some((found.value.hidden, problem)));
+        if let Some(found) = self.metadata.get(&self.token_key::<Impostor>()).await? {
+            let hidden = found.value.hidden;
+            match self.look_again(&hidden, holder.as_ref()).await? {
+                Sight::Restored => {}
+                Sight::Unknown => proof = None,
+                Sight::Lacking => {
+                    let problem = format!(
+                        "TESSERA_LEGACY_TOKEN cannot see it, {ADVICE}. If its owner has deleted it \
+                         on the legacy hub, run `tessera migrate waive {hidden} not-found`"
+                    );
+                    (proof, against) = (None, Some((hidden, problem)));
+                }
+            }
         }
         // The repository of a `start` that was refused may rightly have been deleted since.
         if let Some(on) = proof.clone()
@@ -148,6 +165,33 @@ impl OperatorToken {
         Ok(Evidence { holder: holder.map(|holder| holder.user), proof, against })
     }
 
+    /// Whether a token that once failed to see `hidden` had only lost its role for a while. That
+    /// repository may have been deleted, renamed or published since, and then another must show it.
+    async fn look_again(
+        &self,
+        hidden: &RepositoryName,
+        holder: Option<&Identity>,
+    ) -> Result<Sight> {
+        match self.lookups.incarnation_there(hidden).await? {
+            Some(theirs) if theirs.private => return Ok(Sight::Restored),
+            None if self.lost(hidden).await?.is_some() => return Ok(Sight::Lacking),
+            _ => {}
+        }
+        for kind in Kind::ALL {
+            let is_anothers_secret = |listed: Listed| {
+                ready(
+                    listed
+                        .repository()
+                        .is_some_and(|it| it.private && is_anothers(holder, &it.name)),
+                )
+            };
+            if self.lookups.list_all(kind, None).try_any(is_anothers_secret).await? {
+                return Ok(Sight::Restored);
+            }
+        }
+        Ok(Sight::Unknown)
+    }
+
     /// A finding if the repository on which the token was proved has never been seen again. `start`
     /// proves the token before any repository has a record, so this may be the only sign that the
     /// hub has lost them all since.
@@ -155,7 +199,11 @@ impl OperatorToken {
         let Some(proved) = self.metadata.get(&self.token_key::<Proved>()).await? else {
             return Ok(None);
         };
-        let name = &proved.value.on;
+        self.lost(&proved.value.on).await
+    }
+
+    /// A finding if nothing says what has become of a repository that the hub once listed.
+    async fn lost(&self, name: &RepositoryName) -> Result<Option<Finding>> {
         let finding = self.look_for(&name.to_string(), "the legacy hub once listed it").await?;
         // A salvage leaves no trace under the name, and nor does a rename before its first record.
         let is_explained = finding.is_some()

@@ -1,10 +1,12 @@
 //! Tokens that may do less than they seem to.
 
-use anyhow::{Result, ensure};
-use lab_cluster::{LegacyHub, Node};
+use anyhow::{Context, Result, ensure};
+use lab_cluster::{LEGACY_TOKEN, LegacyHub, Liar, Lie, Node};
 use lab_driver::{Client, Protocol};
 
-use crate::world::{ADA, BOB, Setup, WEIGHTS, World, ensure_file, first_large_file, weights};
+use crate::world::{
+    ADA, BOB, Setup, WEIGHTS, World, ensure_file, ensure_refused, first_large_file, weights,
+};
 
 const SECRET: &str = "ada/secret";
 
@@ -46,6 +48,60 @@ async fn verify_fails_if_a_user_sees_more_than_the_operator_until_that_is_put_ri
     drop(legacy);
     ensure_file(&Client::new(&node.url).token(ADA).model(SECRET), "main", WEIGHTS, &weights(0))
         .await
+}
+
+/// A hub that has for a moment hidden [`SECRET`] from the operator, while a token of Ada's saw it.
+async fn after_a_lost_role() -> Result<(World, Liar)> {
+    let legacy = &["--user=ada:hf_second", "--git"];
+    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    world.old_model("ada/public").await?;
+    world.direct(SECRET).create(true).await?;
+    let demoted = liar.tell(Lie::demoted(LEGACY_TOKEN, BOB));
+    Client::new(&world.gateway.url).token("hf_second").get("/api/whoami-v2").await?;
+    ensure_refused(world.migrate(&["start"]).await, &[SECRET, "cannot see it"])?;
+    demoted.end();
+    Ok((world, liar))
+}
+
+#[tokio::test]
+async fn a_role_that_came_back_is_believed_whatever_became_of_the_hidden_repository() -> Result<()>
+{
+    for fate in ["deleted", "made again in public", "renamed", "deleted directly"] {
+        let (mut world, _liar) = after_a_lost_role().await?;
+        world.direct("lab/private").create(true).await?;
+        match fate {
+            "renamed" => {
+                let names = serde_json::json!({ "fromRepo": SECRET, "toRepo": "ada/moved" });
+                world.direct(SECRET).client().post("/api/repos/move", &names).await?;
+            }
+            "deleted directly" => {
+                world.direct(SECRET).delete().await?;
+                ensure_refused(world.migrate(&["start"]).await, &["cannot see it", "not-found"])?;
+                world.migrate(&["waive", SECRET, "not-found"]).await?;
+            }
+            _ => world.model(SECRET).delete().await?,
+        }
+        if fate == "made again in public" {
+            world.model(SECRET).create(false).await?;
+        }
+        world.switch_all().await.context(fate)?;
+        world.turn_off().await.context(fate)?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_token_that_sees_nothing_private_is_not_cleared_by_a_deletion() -> Result<()> {
+    let (mut world, liar) = after_a_lost_role().await?;
+    world.model(SECRET).delete().await?;
+    world.direct("lab/private").create(true).await?;
+    // It may write to every public repository, so only its listing gives it away.
+    let blind = liar.tell(Lie::unlisted("lab/private"));
+    world.switch_all().await?;
+    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == false);
+    blind.end();
+    world.switch_all().await?;
+    world.turn_off().await.map(drop)
 }
 
 #[tokio::test]
