@@ -1,5 +1,6 @@
 //! Asking a keeper for blocks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,7 +35,7 @@ impl Keepers for Peers {
 }
 
 impl Peers {
-    async fn ask_keeper(&self, keeper: &Member, span: &Span) -> Option<Vec<Bytes>> {
+    async fn ask_keeper(&self, keeper: &Arc<Member>, span: &Span) -> Option<Vec<Bytes>> {
         let signed = self.signer.sign(PURPOSE, span, Timestamp::now() + SIGNED_FOR);
         let request = self.http.get(format!("{}{PATH}/{signed}", keeper.url)).send();
         let began = Instant::now();
@@ -47,7 +48,7 @@ impl Peers {
         };
         // From here on a failure may be the store's. Our own fetch will tell.
         let (mut pieces, mut missing) = (Vec::new(), span.range.end - span.range.start);
-        let note_silence = |_: &_| keeper.note_silence(span.object_digest());
+        let note_silence = |_: &_| self.members.note_silence(keeper, span.object_digest());
         while let Some(piece) =
             timeout(SILENCE, response.chunk()).await.inspect_err(note_silence).ok()?.ok()?
         {

@@ -4,7 +4,7 @@
 //! One that is much slower than the rest is passed over like one that is down. So a busy gateway is
 //! relieved of its peers, and an object that is too popular for one keeper gets a second.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -27,11 +27,18 @@ const SLOW_MARGIN: Duration = Duration::from_millis(10);
 /// With fewer peers lately heard from, a long wait may be this node's own. A crowd on one file asks
 /// only its keepers, and is just when a second fetch from the store would hurt most.
 const LEAST_COMPARED: usize = 5;
+const MOST_COMPARED: usize = 32;
 
 pub(crate) struct Members {
     own_seed: u64,
     is_front: AtomicBool,
     all: RwLock<Vec<Arc<Member>>>,
+    /// Whether this node has a direct URL, if it is on the list, and whether any has one.
+    are_direct: RwLock<(Option<bool>, bool)>,
+    /// The peers that have lately answered, so that no answer need be compared with all.
+    heard: Mutex<VecDeque<Arc<Member>>>,
+    /// Each peer that has fallen silent about an object, until we have fetched that ourselves.
+    silent_about: Mutex<Vec<(Arc<Member>, u128)>>,
 }
 
 pub(crate) struct Member {
@@ -41,17 +48,11 @@ pub(crate) struct Member {
     /// How long it has lately taken to answer, and when it last did.
     delay: Mutex<Option<(Duration, Instant)>>,
     shunned_until: Mutex<Option<Instant>>,
-    /// The object about which it last fell silent, until we have fetched that ourselves.
-    silent_about: Mutex<Option<u128>>,
-    /// When that last showed that it cannot reach what we can. Prompt headers do not undo this.
+    /// When its silence last showed that it cannot reach what we can. Prompt headers do not undo this.
     cut_off_at: Mutex<Option<Instant>>,
 }
 
 impl Member {
-    pub(crate) fn note_silence(&self, object: u128) {
-        *self.silent_about.lock() = Some(object);
-    }
-
     fn recent_delay(&self) -> Option<Duration> {
         self.delay.lock().filter(|(_, at)| at.elapsed() < 2 * SHUN).map(|(delay, _)| delay)
     }
@@ -72,15 +73,23 @@ impl Member {
 
 impl Members {
     pub(crate) fn new(own_name: &str) -> Self {
-        Self { own_seed: seed(own_name), is_front: false.into(), all: RwLock::default() }
+        let (is_front, all, are_direct, heard, silent_about) = Default::default();
+        Self { own_seed: seed(own_name), is_front, all, are_direct, heard, silent_about }
+    }
+
+    pub(crate) fn note_silence(&self, member: &Arc<Member>, object: u128) {
+        let mut silent = self.silent_about.lock();
+        silent.retain(|(other, _)| other.seed != member.seed);
+        silent.push((member.clone(), object));
     }
 
     /// Notes how long a peer took to answer, or that it did not.
-    pub(crate) fn note(&self, member: &Member, took: Option<Duration>) {
+    pub(crate) fn note(&self, member: &Arc<Member>, took: Option<Duration>) {
         let is_prompt = took.is_some_and(|took| {
             let delay = member.recent_delay().map_or(took, |earlier| (earlier + took) / 2);
             *member.delay.lock() = Some((delay, Instant::now()));
-            self.median_delay().is_none_or(|usual| delay < usual.mul_f64(SLOW_FACTOR) + SLOW_MARGIN)
+            self.median_delay_with(member)
+                .is_none_or(|usual| delay < usual.mul_f64(SLOW_FACTOR) + SLOW_MARGIN)
         });
         *member.shunned_until.lock() = (!is_prompt).then(|| Instant::now() + SHUN);
     }
@@ -88,8 +97,8 @@ impl Members {
     /// Holds a keeper's silence about `object` against it, if the store has answered us promptly.
     /// While the store is slow for everyone, what keepers have cached is needed most.
     pub(crate) fn judge_silence(&self, object: u128, is_store_prompt: bool) {
-        for member in self.all.read().iter() {
-            if member.silent_about.lock().take_if(|it| *it == object).is_some() && is_store_prompt {
+        for (member, _) in self.silent_about.lock().extract_if(.., |(_, it)| *it == object) {
+            if is_store_prompt {
                 tracing::warn!(
                     url = member.url,
                     "a peer seems to be cut off from the object store"
@@ -99,9 +108,12 @@ impl Members {
         }
     }
 
-    fn median_delay(&self) -> Option<Duration> {
-        let mut delays: Vec<_> =
-            self.all.read().iter().filter_map(|it| it.recent_delay()).collect();
+    fn median_delay_with(&self, latest: &Arc<Member>) -> Option<Duration> {
+        let mut heard = self.heard.lock();
+        heard.retain(|it| it.seed != latest.seed);
+        heard.push_front(latest.clone());
+        heard.truncate(MOST_COMPARED);
+        let mut delays: Vec<_> = heard.iter().filter_map(|it| it.recent_delay()).collect();
         delays.sort_unstable();
         (delays.len() >= LEAST_COMPARED).then(|| delays[delays.len() / 2])
     }
@@ -120,11 +132,13 @@ impl Members {
                     seed,
                     delay: Mutex::default(),
                     shunned_until: Mutex::default(),
-                    silent_about: Mutex::default(),
                     cut_off_at: Mutex::default(),
                 })
             })
         }));
+        let own = all.iter().find(|member| self.is_own(member));
+        *self.are_direct.write() =
+            (own.map(|it| it.direct.is_some()), all.iter().any(|it| it.direct.is_some()));
     }
 
     /// The URLs of at most `count` peers. Each node chooses others.
@@ -149,11 +163,8 @@ impl Members {
 
     /// Whether this gateway takes part in steering. For a worker or a front gateway, whether any gateway does.
     pub(crate) fn are_downloads_steered(&self) -> bool {
-        let all = self.all.read();
-        match all.iter().find(|member| self.is_own(member)) {
-            Some(own) if !self.is_front.load(Ordering::Relaxed) => own.direct.is_some(),
-            _ => all.iter().any(|member| member.direct.is_some()),
-        }
+        let (own, any) = *self.are_direct.read();
+        own.filter(|_| !self.is_front.load(Ordering::Relaxed)).unwrap_or(any)
     }
 
     /// Of the gateways that clients can reach and that are `wanted`: the first `homes` in the rendezvous order of

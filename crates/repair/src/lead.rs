@@ -18,15 +18,19 @@ use crate::Repair;
 use crate::fleet::Fleet;
 use crate::plan::{Plan, Planner};
 use crate::refill::Outcome;
+use crate::running::{Copying, Running};
 use crate::scrub::Tables;
 use crate::status::Survey;
 use crate::watch::Watch;
 
 /// With nothing happening, the table of volumes is read once in so many rounds.
 const ROUNDS_BETWEEN_SCANS: u32 = 12;
+/// A longer table is read more seldom, so that the records read in a second do not grow with it.
+const VOLUMES_PER_SCAN: usize = 10_000;
 /// After hearing too few disks for so many rounds, a worker lets another lead.
 const ROUNDS_OF_DOUBT: u32 = 6;
-const MOST_COPIES_AT_ONCE: usize = 256;
+/// With fewer volumes, planning is so quick that it is done whenever a copy ends.
+const FEW_VOLUMES: usize = 1024;
 /// A disk that is full, or has failed so many copies of one volume, is passed over for a while.
 const FAILURES_BEFORE_SHUNNING: u32 = 3;
 const ROUNDS_OF_SHUNNING: u32 = 60;
@@ -56,8 +60,7 @@ struct Leading {
     round: Duration,
     tables: Tables,
     tasks: JoinSet<(VolumeId, Result<Outcome>)>,
-    /// The disks that each task fills.
-    running: BTreeMap<VolumeId, Vec<DiskId>>,
+    running: Running,
     setbacks: BTreeMap<VolumeId, Setback>,
     shunned: BTreeMap<DiskId, Instant>,
     /// From when each disk may take part in evening out.
@@ -115,9 +118,8 @@ impl Repair {
             let turn = async {
                 let asked = self.ask_disks(&mut watch).await?;
                 let is_due = scanned_at
-                    .is_none_or(|it| it.elapsed() > round * ROUNDS_BETWEEN_SCANS)
+                    .is_none_or(|it| it.elapsed() >= leading.time_between_scans())
                     || !asked.returned.is_empty()
-                    || !leading.running.is_empty()
                     || standing(&asked.fleet) != standing(&leading.tables.fleet);
                 leading.tables.fleet = asked.fleet.into();
                 if is_due {
@@ -168,6 +170,12 @@ fn circumstances(fleet: &Fleet, volume: &VolumeRecord) -> Vec<(DiskId, bool, boo
 }
 
 impl Leading {
+    fn time_between_scans(&self) -> Duration {
+        let length = (self.tables.volumes.len() / VOLUMES_PER_SCAN) as u32;
+        self.round
+            * if self.running.is_empty() { ROUNDS_BETWEEN_SCANS * length.max(1) } else { length }
+    }
+
     async fn scan(&mut self) -> Result<()> {
         let volumes = VolumeRecord::all(&self.repair.metadata).await?;
         let mut volumes = Vec::from_iter(volumes.into_iter().map(|it| it.value));
@@ -195,7 +203,7 @@ impl Leading {
             };
             let (id, outcome) =
                 ended.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()));
-            let targets = self.running.remove(&id).unwrap_or_default();
+            let targets = self.running.end(id).targets;
             let current = VolumeRecord::read(&self.repair.metadata, id).await?;
             if let (Some(current), Ok(at)) =
                 (current, self.tables.volumes.binary_search_by_key(&id, |it| it.id))
@@ -206,7 +214,7 @@ impl Leading {
             if Instant::now() >= end {
                 return Ok(());
             }
-            if self.tasks.is_empty() || self.tables.volumes.len() < 4 * MOST_COPIES_AT_ONCE {
+            if self.tasks.is_empty() || self.tables.volumes.len() < FEW_VOLUMES {
                 self.start_what_is_due();
             }
         }
@@ -241,46 +249,45 @@ impl Leading {
         self.shunned.retain(|_, until| *until > now);
         let shunned = self.shunned.keys().copied().collect();
         let planner = Planner { fleet: &fleet, repair_after, shunned: &shunned };
-        let mut due = Vec::new();
-        for volume in volumes.iter().filter(|it| !self.running.contains_key(&it.id)) {
+        let mut waiting = Vec::from_iter(volumes.iter().filter(|it| !self.running.has(it.id)));
+        waiting.sort_by_cached_key(|it| fleet.copies(it));
+        for volume in waiting {
+            // Choosing a spare looks at every disk, so it is not done for a copy that could not begin.
+            if !self.running.admits(fleet.copies(volume), &Copying::of(&fleet, volume, None)) {
+                continue;
+            }
             let plan = planner.plan(volume);
             let is_held_up =
                 |it: &Setback| it.until > now && it.circumstances == circumstances(&fleet, volume);
             if plan.is_none() && volume.erasures.is_empty() {
                 self.setbacks.remove(&volume.id);
             } else if !self.setbacks.get(&volume.id).is_some_and(is_held_up) {
-                due.push((volume.id, plan));
+                self.start(volume.id, plan);
             }
         }
-        due.sort_by_key(|(_, plan)| plan.as_ref().map(|it| it.copies));
         for disk in fleet.members() {
             self.at_rest_from.entry(disk.id).or_insert(now + repair_after);
         }
-        if due.is_empty() && self.running.is_empty() {
+        if self.running.is_empty() {
             let is_at_rest = |disk: &DiskRecord| self.at_rest_from[&disk.id] <= now;
             let mut moves = planner.spread_over_zones(&volumes, is_at_rest);
             if moves.is_empty() {
                 moves = planner.even_out(&volumes, is_at_rest);
             }
-            due.extend(moves.into_iter().map(|(id, plan)| (id, Some(plan))));
-        }
-        for (id, plan) in due {
-            self.start(id, plan);
+            for (id, plan) in moves {
+                self.start(id, Some(plan));
+            }
         }
     }
 
-    /// Does nothing if a disk is too busy. The fewer copies a volume has, the more it may crowd in.
-    /// Without a plan, only its orders to erase are passed on.
+    /// Does nothing if a disk is too busy. Without a plan, only its orders to erase are passed on.
     fn start(&mut self, id: VolumeId, plan: Option<Plan>) {
         let Some(volume) = self.volume(id).cloned() else { return };
-        let targets = Vec::from_iter(plan.iter().flat_map(|it| it.targets(&volume)));
-        let allowed = COPIES + 1 - plan.as_ref().map_or(COPIES, |it| it.copies.clamp(1, COPIES));
-        let is_busy =
-            |disk| self.running.values().filter(|it| it.contains(disk)).count() >= allowed;
-        if self.running.len() >= MOST_COPIES_AT_ONCE * allowed || targets.iter().any(is_busy) {
+        let copying = Copying::of(&self.tables.fleet, &volume, plan.as_ref());
+        if !self.running.admits(plan.as_ref().map_or(COPIES, |it| it.copies), &copying) {
             return;
         }
-        self.running.insert(id, targets);
+        self.running.begin(id, copying);
         let (repair, fleet) = (self.repair.clone(), self.tables.fleet.clone());
         let work = async move {
             match plan {

@@ -8,6 +8,7 @@
 //! | the worker that leads | `lead.rs` |
 //! | how it finds a disk silent | `watch.rs` |
 //! | which disks should hold a volume | `plan.rs`, and `evening.rs` for those that lack nothing |
+//! | how many are copied at once | `running.rs` |
 //! | **how a volume gets there, which is what safety rests on** | `refill.rs` |
 //! | how rot and lost writes are found | `scrub.rs` |
 //! | what an operator sees and orders | `status.rs`, `orders.rs` |
@@ -19,6 +20,7 @@ mod needs;
 mod orders;
 mod plan;
 mod refill;
+mod running;
 mod scrub;
 mod status;
 mod watch;

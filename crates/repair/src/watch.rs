@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tessera_disk::{COPIES, DiskId, DiskRecord, Result};
 use tessera_runtime::Timestamp;
+use tessera_volumes::SilentDisks;
 
 use crate::fleet::Fleet;
 use crate::{Repair, within};
@@ -21,6 +22,8 @@ pub(crate) struct Watch {
     missed: BTreeSet<DiskId>,
     /// What each said of its start.
     starts: BTreeMap<DiskId, u64>,
+    /// What the nodes were last told.
+    announced: Option<SilentDisks>,
 }
 
 pub(crate) struct Round {
@@ -42,7 +45,7 @@ impl Repair {
         let answers = join_all(probes).await;
         let answering = answers.iter().filter(|(_, start)| start.is_some());
         let machines = BTreeSet::from_iter(answering.map(|(record, _)| &record.site.machine)).len();
-        let (mut returned, mut has_changed) = (Vec::new(), false);
+        let (mut returned, mut changes) = (Vec::new(), Vec::new());
         for &(record, start) in &answers {
             let (id, was_silent) = (record.id, record.silent_since.is_some());
             let is_silent = match start {
@@ -58,16 +61,21 @@ impl Repair {
             };
             if is_silent != was_silent {
                 tracing::warn!(disk = %id, machine = record.site.machine, is_silent, "a disk's state has changed");
-                let note = |it: &mut DiskRecord| {
+                let note = move |it: &mut DiskRecord| {
                     it.silent_since =
                         is_silent.then(|| it.silent_since.unwrap_or_else(Timestamp::now));
                 };
-                DiskRecord::change(&self.metadata, id, note).await?;
-                has_changed = true;
+                changes.push(DiskRecord::change(&self.metadata, id, note));
             }
         }
+        let has_changed = !try_join_all(changes).await?.is_empty();
         let is_doubtful = machines < COPIES && answers.iter().any(|(_, start)| start.is_none());
         let fleet = if has_changed { Fleet::read(&self.metadata).await? } else { fleet };
+        let silent = fleet.members().filter(|it| it.silent_since.is_some());
+        let silent = SilentDisks(silent.map(|it| it.id).collect());
+        if watch.announced.as_ref() != Some(&silent) {
+            watch.announced = silent.announce(&self.metadata).await.is_ok().then_some(silent);
+        }
         Ok(Round { fleet, returned, is_doubtful })
     }
 

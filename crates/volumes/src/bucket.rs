@@ -52,7 +52,7 @@ impl Volumes {
         Self { records, open: Arc::default(), settings: settings.into(), places }
     }
 
-    /// Reads the tables of disks and volumes, so that no request need look up what is there already.
+    /// Reads the table of disks, and that of volumes unless it is long, so that few requests need look anything up.
     pub async fn warm_up(&self) -> Result<()> {
         self.records.read_all().await
     }

@@ -13,17 +13,20 @@
 //! | a listing or a deletion | `sweep.rs` |
 //! | what a node remembers of the tables | `records.rs` |
 //! | how it tells a slow disk from a dead one | `link.rs` |
+//! | how it hears of a dead one from others | `silent.rs` |
 
 mod bucket;
 mod link;
 mod open;
 mod read;
 mod records;
+mod silent;
 mod sweep;
 mod triples;
 mod write;
 
 pub use bucket::{Settings, Volumes};
+pub use silent::SilentDisks;
 
 use tessera_objects::Error;
 

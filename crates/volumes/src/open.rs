@@ -53,11 +53,11 @@ impl OpenVolumes {
 #[tessera_runtime::boxed]
 impl Volumes {
     pub(crate) async fn volume_for_writing(&self) -> Result<VolumeId> {
-        let triple = match choose_among(&self.records.disks().await?) {
+        let triple = match self.choose_among(&self.records.disks().await?) {
             Ok(triple) => triple,
             Err(_) => {
                 self.records.look_for_more_disks().await?;
-                choose_among(&self.records.disks().await?)?
+                self.choose_among(&self.records.disks().await?)?
             }
         };
         let known = || self.open.known.lock().get(&triple).copied();
@@ -123,31 +123,33 @@ impl Volumes {
             }
         });
     }
-}
 
-fn choose_among(disks: &[Arc<Link>]) -> Result<Triple> {
-    let those = |is_wanted: &dyn Fn(&Arc<Link>, &DiskRecord) -> bool| {
-        let records = disks.iter().map(|link| (link, link.record()));
-        let wanted = records.filter(|(link, it)| it.takes_volumes() && is_wanted(link, it));
-        Vec::from_iter(wanted.map(|(_, record)| record))
-    };
-    let sound = those(&|link, record| {
-        record.space.free_bytes >= MAX_OBJECT_BYTES as u64
-            && !link.is_down(read::SILENCE)
-            && link.refusal_within(AVOIDED_FOR).is_none()
-    });
-    // A record's free space can be a minute old, so only a disk itself can say that it is full.
-    let usable = |excused: Option<Refusal>| {
-        those(&|link, _| {
-            let refusal = link.refusal_within(BARRED_FOR);
-            !link.is_down(write::SILENCE) && (refusal.is_none() || refusal == excused)
-        })
-    };
-    let chosen = triples::choose(&sound).or_else(|| triples::choose(&usable(None)));
-    chosen.ok_or_else(|| match triples::machines(&usable(Some(Refusal::Full))) {
+    fn choose_among(&self, disks: &[Arc<Link>]) -> Result<Triple> {
+        let silent = self.records.silent.read();
+        let those = |is_wanted: &dyn Fn(&Arc<Link>, &DiskRecord) -> bool| {
+            let records = disks.iter().map(|link| (link, link.record()));
+            let wanted = records.filter(|(link, it)| it.takes_volumes() && is_wanted(link, it));
+            Vec::from_iter(wanted.map(|(_, record)| record))
+        };
+        let sound = those(&|link, record| {
+            record.space.free_bytes >= MAX_OBJECT_BYTES as u64
+                && !silent.contains(&link.id)
+                && !link.is_down(read::SILENCE)
+                && link.refusal_within(AVOIDED_FOR).is_none()
+        });
+        // A record's free space can be a minute old, so only a disk itself can say that it is full.
+        let usable = |excused: Option<Refusal>| {
+            those(&|link, _| {
+                let refusal = link.refusal_within(BARRED_FOR);
+                !link.is_down(write::SILENCE) && (refusal.is_none() || refusal == excused)
+            })
+        };
+        let chosen = triples::choose(&sound).or_else(|| triples::choose(&usable(None)));
+        chosen.ok_or_else(|| match triples::machines(&usable(Some(Refusal::Full))) {
         COPIES.. => Error::Full,
         up => unavailable(format!(
             "a write needs disks on {COPIES} machines, and those of {up} are up; see `tessera disks list`"
         )),
     })
+    }
 }

@@ -128,7 +128,9 @@ impl Volumes {
     fn best_first<'a>(&self, volume: &'a Volume) -> Vec<&'a Arc<Link>> {
         let mut holders = Vec::from_iter(volume.holders.iter().filter(|it| !it.is_given_up()));
         holders.sort_by_cached_key(|holder| {
-            let (record, is_down) = (holder.record(), holder.is_down(SILENCE));
+            let is_down =
+                self.records.silent.read().contains(&holder.id) || holder.is_down(SILENCE);
+            let record = holder.record();
             if is_down {
                 self.records.doubt(volume);
             }

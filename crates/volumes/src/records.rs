@@ -3,14 +3,15 @@
 //! An old record can only send a call to the wrong disk, which then says so. So a record is read again
 //! when a holder fails, and never on a timer.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use parking_lot::{Mutex, RwLock};
-use tessera_disk::{Connector, DiskId, DiskRecord, VolumeId, VolumeRecord};
+use tessera_disk::{Connector, DiskId, DiskRecord, DiskState, VolumeId, VolumeRecord};
 use tessera_metadata::Metadata;
 use tessera_objects::Result;
 use tessera_runtime::KeyedMutex;
@@ -25,8 +26,12 @@ const VOLUME_INTERVAL: Duration = Duration::from_secs(10);
 const TABLE_INTERVAL: Duration = Duration::from_secs(5);
 /// A longer table is read more seldom, so that the records read in a second do not grow with it.
 const DISKS_PER_INTERVAL: usize = 50;
-/// While too few disks are usable, it is read so many times as often.
+/// While too few disks are usable, or some are joining, it is read so many times as often.
 const URGENCY: u32 = 10;
+/// If there are more volumes, a node that starts leaves each until it is wanted.
+const MOST_VOLUMES_READ_AHEAD: usize = 8192;
+/// So many records show how long the table is, since volumes are spread evenly over the partitions.
+const SAMPLED_VOLUMES: usize = 64;
 
 pub(crate) struct Records {
     pub(crate) metadata: Metadata,
@@ -35,6 +40,10 @@ pub(crate) struct Records {
     /// When a reading of the whole table last began.
     disks_read_at: Mutex<Option<Instant>>,
     first_reading: tokio::sync::OnceCell<()>,
+    /// Whether that table had disks which were about to take volumes.
+    are_disks_joining: AtomicBool,
+    /// Those that have been [announced](crate::SilentDisks).
+    pub(crate) silent: RwLock<BTreeSet<DiskId>>,
     volumes: RwLock<HashMap<VolumeId, Arc<Volume>>>,
     lookups: KeyedMutex<VolumeId>,
 }
@@ -50,14 +59,31 @@ pub(crate) struct Volume {
 impl Records {
     pub(crate) fn new(metadata: Metadata, connector: Arc<dyn Connector>) -> Self {
         let (disks, disks_read_at, first_reading, volumes, lookups) = Default::default();
-        Self { metadata, connector, disks, disks_read_at, first_reading, volumes, lookups }
+        let (are_disks_joining, silent) = Default::default();
+        Self {
+            metadata,
+            connector,
+            disks,
+            disks_read_at,
+            first_reading,
+            are_disks_joining,
+            silent,
+            volumes,
+            lookups,
+        }
     }
 
     pub(crate) async fn read_all(&self) -> Result<()> {
         self.first_reading.get_or_try_init(|| self.read_disks()).await?;
-        let mut records = self.metadata.scan_table::<VolumeRecord>();
-        while let Some((_, record)) = records.try_next().await.map_err(unavailable)? {
+        let (mut records, mut count) = (self.metadata.scan_table::<VolumeRecord>(), 0);
+        while let Some((key, record)) = records.try_next().await.map_err(unavailable)? {
             self.remember(record.value).await?;
+            count += 1;
+            let expected =
+                count * self.metadata.partitions().len() / (usize::from(key.partition().0) + 1);
+            if count >= SAMPLED_VOLUMES && expected > MOST_VOLUMES_READ_AHEAD {
+                break;
+            }
         }
         Ok(())
     }
@@ -65,7 +91,7 @@ impl Records {
     /// Every disk. Only the first call waits for the table, and later ones have it read in the background.
     pub(crate) async fn disks(self: &Arc<Self>) -> Result<Vec<Arc<Link>>> {
         self.first_reading.get_or_try_init(|| self.read_disks()).await?;
-        if self.is_table_due(1) {
+        if self.is_table_due(if self.are_disks_joining.load(Relaxed) { URGENCY } else { 1 }) {
             let records = self.clone();
             tokio::spawn(async move { records.read_disks().await.ok() });
         }
@@ -90,7 +116,14 @@ impl Records {
 
     async fn read_disks(&self) -> Result<()> {
         *self.disks_read_at.lock() = Some(Instant::now());
-        for record in DiskRecord::all(&self.metadata).await.map_err(unavailable)? {
+        let all = DiskRecord::all(&self.metadata).await.map_err(unavailable)?;
+        let is_joining = |it: &DiskRecord| {
+            it.state == DiskState::Active
+                && it.silent_since.is_none()
+                && it.logged_address.is_none()
+        };
+        self.are_disks_joining.store(all.iter().any(is_joining), Relaxed);
+        for record in all {
             self.adopt(record);
         }
         Ok(())

@@ -1,4 +1,5 @@
-//! What a request, a log entry and an idle node ask of others does not grow with the number of disks.
+//! What a request, a log entry, a start and an idle node ask of others does not grow with the number of disks,
+//! volumes or nodes.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -8,16 +9,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
-use tessera_disk::{Connector, Disk, DiskRecord, Line, MemoryDisks, MemoryLine, Reply, Request};
+use tessera_disk::{
+    Connector, Disk, DiskRecord, Line, MemoryDisks, MemoryLine, Reply, Request, VolumeRecord,
+};
 use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
 use tessera_metadata::{Identity, MemoryEngine, Metadata, Partition, Result};
 use tessera_objects::{Objects, Owner, Payload, Place};
 use tessera_ownership::{DiskPlaces, Watch, join};
 use tessera_repair::Repair;
-use tessera_runtime::simulation;
+use tessera_runtime::{random, simulation};
 use tessera_store::{DeclaredFile, RepositoryId, Store};
 use tessera_volumes::Volumes;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const PARTITIONS: u16 = 16;
 const FILES: u64 = 20;
@@ -36,12 +39,27 @@ struct Counter {
     engine: Arc<MemoryEngine>,
     disks: MemoryDisks,
     calls: Arc<Mutex<Calls>>,
+    /// The most that a call takes.
+    latency: Duration,
+}
+
+impl Counter {
+    fn new(engine: &Arc<MemoryEngine>, disks: &MemoryDisks, latency: Duration) -> Self {
+        Self { engine: engine.clone(), disks: disks.clone(), calls: Arc::default(), latency }
+    }
+
+    async fn travel(&self) {
+        if !self.latency.is_zero() {
+            sleep(self.latency.mul_f64(random())).await;
+        }
+    }
 }
 
 #[tessera_runtime::boxed]
 impl Engine for Counter {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
         self.calls.lock().to_metadata += 1;
+        self.travel().await;
         self.engine.get_many(partition, keys).await
     }
 
@@ -60,17 +78,18 @@ impl Engine for Counter {
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
         self.calls.lock().to_metadata += 1;
+        self.travel().await;
         self.engine.commit(partition, change).await
     }
 }
 
 impl Connector for Counter {
     fn connect(&self, record: &DiskRecord) -> Arc<dyn Disk> {
-        Arc::new(CountedLine(self.disks.line(record), self.calls.clone()))
+        Arc::new(CountedLine(self.disks.line(record), self.clone()))
     }
 }
 
-struct CountedLine(MemoryLine, Arc<Mutex<Calls>>);
+struct CountedLine(MemoryLine, Counter);
 
 #[tessera_runtime::boxed]
 impl Line for CountedLine {
@@ -79,7 +98,8 @@ impl Line for CountedLine {
         request: Request,
         body: Payload,
     ) -> tessera_disk::Result<(Reply, Payload)> {
-        self.1.lock().to_disks += 1;
+        self.1.calls.lock().to_disks += 1;
+        self.1.travel().await;
         self.0.call(request, body).await
     }
 }
@@ -92,18 +112,20 @@ struct Node {
 }
 
 impl Node {
-    async fn start(engine: &Arc<MemoryEngine>, disks: &MemoryDisks, store: Identity) -> Self {
-        let counter =
-            Counter { engine: engine.clone(), disks: disks.clone(), calls: Arc::default() };
+    /// As `tessera serve` does.
+    async fn start(counter: Counter, store: Identity) -> Self {
         let (metadata, connector) =
             (Metadata::new(Arc::new(counter.clone()), PARTITIONS), Arc::new(counter.clone()));
         let places = DiskPlaces::new(metadata.clone(), store.epoch, connector.clone());
-        places.open().await.unwrap();
+        while places.open().await.is_err() {
+            sleep(Duration::from_millis(500)).await;
+        }
         let cell = Volumes::new(metadata.clone(), connector, places.bucket(), Default::default());
         cell.warm_up().await.unwrap();
         let objects =
             Objects::new(Owner { store: store.store, epoch: store.epoch }, vec![Arc::new(cell)]);
         let objects = join(&metadata, objects, None).await.unwrap();
+        places.log_disks().await.unwrap();
         Self {
             counter,
             places,
@@ -130,22 +152,32 @@ impl Node {
     }
 }
 
-/// The calls of some uploads, of their downloads at another node, of a log entry, and of a worker's idle minute.
-async fn costs(count: usize) -> [Calls; 4] {
+async fn new_store(count: usize) -> (Arc<MemoryEngine>, MemoryDisks, Metadata, Identity) {
     let (engine, disks) = (Arc::new(MemoryEngine::default()), MemoryDisks::default());
     let (metadata, store) = Metadata::open(engine.clone(), PARTITIONS).await.unwrap();
     metadata.raise_format_level().await.unwrap();
     for number in 0..count {
         disks.add(&metadata, store, &number.to_string(), &(number % 3).to_string()).await.unwrap();
     }
-    let (writer, reader) =
-        (Node::start(&engine, &disks, store).await, Node::start(&engine, &disks, store).await);
+    (engine, disks, metadata, store)
+}
+
+fn simulate<T>(test: impl Future<Output = T>) -> T {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+    let _simulation = runtime.block_on(async { simulation::enter(1, None) });
+    runtime.block_on(test)
+}
+
+/// The calls of some uploads, of their downloads at another node, of a log entry, and of a worker's idle minute.
+async fn costs(count: usize) -> [Calls; 4] {
+    let (engine, disks, _, store) = new_store(count).await;
+    let start = || Node::start(Counter::new(&engine, &disks, Duration::ZERO), store);
+    let (writer, reader) = (start().await, start().await);
     let (repository, mut roots) = (RepositoryId::new(Partition(1), "ada"), Vec::new());
     let uploads = async {
         for seed in 0..FILES {
-            let bytes = Bytes::from_iter(
-                (0..100_000).map(|_| tessera_runtime::random::<u8>() ^ seed as u8),
-            );
+            let bytes = Bytes::from_iter((0..100_000).map(|_| random::<u8>() ^ seed as u8));
             let sha256 = tessera_chunking::Sha256::of(&bytes);
             let file = DeclaredFile { size: bytes.len() as u64, sha256: Some(sha256) };
             let body = stream::iter([Ok::<_, Infallible>(bytes)]);
@@ -175,12 +207,7 @@ async fn costs(count: usize) -> [Calls; 4] {
 
 #[test]
 fn with_a_thousand_disks_a_request_an_entry_and_an_idle_node_cost_what_they_do_with_ten() {
-    let [few, many] = [10, 1000].map(|count| {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
-        let _simulation = runtime.block_on(async { simulation::enter(1, None) });
-        runtime.block_on(costs(count))
-    });
+    let [few, many] = [10, 1000].map(|count| simulate(costs(count)));
     println!("with 10 disks: {few:#?}\nwith 1,000: {many:#?}");
     assert!(few.iter().all(|it| it.to_disks > 0));
     assert_eq!(many[2..], few[2..]);
@@ -189,4 +216,60 @@ fn with_a_thousand_disks_a_request_an_entry_and_an_idle_node_cost_what_they_do_w
         // More packs are the first of their volumes, whose records are then made or read.
         assert!(many.to_metadata <= few.to_metadata + 2 * FILES, "{many:?} {few:?}");
     }
+}
+
+/// How long it takes until so many nodes have started on as many new disks and all of those take volumes,
+/// and the mean calls of a node's start.
+async fn start_together(count: usize) -> (Duration, u64) {
+    let (engine, disks, metadata, store) = new_store(count).await;
+    for disk in DiskRecord::all(&metadata).await.unwrap() {
+        DiskRecord::change(&metadata, disk.id, |it| it.logged_address = None).await.unwrap();
+    }
+    let start = |_| {
+        let counter = Counter::new(&engine, &disks, Duration::from_millis(20));
+        tokio::spawn(async move {
+            sleep(Duration::from_millis(500).mul_f64(random())).await;
+            let node = Node::start(counter, store).await;
+            tokio::spawn(node.places.clone().keep());
+            let calls = *node.counter.calls.lock();
+            calls.to_disks + calls.to_metadata
+        })
+    };
+    let (began, starts) = (Instant::now(), futures::future::try_join_all((0..count).map(start)));
+    let calls = timeout(Duration::from_secs(20), starts).await.expect("they never start").unwrap();
+    while !DiskRecord::all(&metadata).await.unwrap().iter().all(DiskRecord::takes_volumes) {
+        assert!(began.elapsed() < Duration::from_secs(20));
+        sleep(Duration::from_millis(100)).await;
+    }
+    (began.elapsed(), calls.iter().sum::<u64>() / count as u64)
+}
+
+#[test]
+fn hundreds_of_nodes_start_together_on_an_empty_store_with_no_more_calls_each_than_twenty() {
+    let [few, many] = [20, 650].map(|count| simulate(start_together(count)));
+    println!("20 nodes: {few:?}\n650: {many:?}");
+    assert!(many.1 <= few.1 + few.1 / 2, "{few:?} {many:?}");
+}
+
+#[test]
+fn a_node_that_starts_does_not_read_sixty_thousand_volumes() {
+    const PARTITIONS: u16 = 4096;
+    simulate(async {
+        let (engine, disks, first, _) = new_store(3).await;
+        let all = DiskRecord::all(&first).await.unwrap();
+        let metadata = Metadata::new(engine.clone(), PARTITIONS);
+        for _ in 0..62_000 {
+            let volume = VolumeRecord::new(0, [0, 1, 2].map(|it| all[it].id));
+            metadata.put(&VolumeRecord::key(&metadata, volume.id), &volume).await.unwrap();
+        }
+        let counter = Arc::new(Counter::new(&engine, &disks, Duration::ZERO));
+        let places = Arc::new(tessera_objects::MemoryBucket::default());
+        let metadata = Metadata::new(counter.clone(), PARTITIONS);
+        Volumes::new(metadata, counter.clone(), places, Default::default())
+            .warm_up()
+            .await
+            .unwrap();
+        let calls = *counter.calls.lock();
+        assert!(calls.records < 500, "{calls:?}");
+    });
 }

@@ -35,6 +35,10 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(300);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const LEASE: Duration = Duration::from_secs(15);
+/// A node that is choosing the places as it starts is given up for dead after this long.
+const OPENING_LEASE: Duration = Duration::from_secs(4);
+/// With more disks, a node that starts leaves their entries to the keeper. Otherwise each would write all.
+const FEW_DISKS: usize = 16;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Keeping {
@@ -44,6 +48,15 @@ struct Keeping {
 
 impl Record for Keeping {
     const TABLE: &'static str = tessera_metadata::table!("places-keeper", First);
+}
+
+/// Each change of the list cancels the one before. So nodes that start together take turns, or none would finish.
+#[derive(Serialize, Deserialize)]
+struct Opening(Timestamp);
+
+impl Record for Opening {
+    const TABLE: &'static str = tessera_metadata::table!("places-opener", Dropped);
+    const REPEATABLE: bool = true;
 }
 
 /// The places of a store on its own disks. Clones share them.
@@ -86,13 +99,35 @@ impl DiskPlaces {
         {
             return Ok(());
         }
-        self.review(&DiskRecord::all(self.metadata()).await?, &mut Absences::new(), Duration::ZERO)
-            .await
+        let taken = || {
+            unavailable(
+                "the logs need disks on three machines, and another node is looking for them",
+            )
+        };
+        let key = Key::<Opening>::new(Partition(0));
+        let seen = self.metadata().get(&key).await?;
+        if seen.as_ref().is_some_and(|it| !has_passed(it.value.0, OPENING_LEASE)) {
+            return Err(taken().into());
+        }
+        let mut lease = Lease::new(self.metadata(), key, seen.map(|it| it.version), OPENING_LEASE)
+            .with_reserve();
+        let review = async {
+            let disks = DiskRecord::all(self.metadata()).await?;
+            Ok::<_, Error>(self.review(&disks, &mut Absences::new(), Duration::ZERO).await)
+        };
+        let reviewed = lease.hold(|| Opening(Timestamp::now()), review).await?.ok_or_else(taken)?;
+        let _it_lapses_otherwise = lease.write(&Opening(Timestamp(0))).await;
+        reviewed
     }
 
-    /// Enters new disks in the log, after which they take volumes. The bucket must have been claimed.
+    /// Enters a small cluster's new disks in the log, after which they take volumes. The bucket must have been claimed.
     pub async fn log_disks(&self) -> Result<()> {
-        self.log(&DiskRecord::all(self.metadata()).await?).await
+        let table = Key::<DiskRecord>::new(Partition(0));
+        let first = self.metadata().scan(&table, None, FEW_DISKS + 1).await?;
+        if first.len() > FEW_DISKS {
+            return Ok(());
+        }
+        self.log(&Vec::from_iter(first.into_iter().map(|(_, it)| it.value))).await
     }
 
     /// Takes turns with the other workers at keeping the places. It never returns.

@@ -23,7 +23,7 @@ use tessera_metadata::{Candidate, EtcdEngine, EtcdSettings, Identity, Metadata, 
 use tessera_runtime::{Buffer, ErrorKind};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::engines::{CLUSTER_PARTITIONS, EMBEDDED_PARTITIONS, METADATA, log_wait};
 use super::process::{self, StopSignals};
@@ -34,7 +34,8 @@ use crate::settings::{DiskServer, file};
 
 /// A disk that takes longer to open is served later, and holds up no other.
 const LOAD_TIME: Duration = Duration::from_secs(10);
-const STORE_POLL: Duration = Duration::from_millis(250);
+/// The pause between looks for the store grows from the one to the other, since each connects to all of etcd.
+const STORE_POLL: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(3));
 /// When every disk has been failing for this long, the store may have been replaced.
 const REOPEN_PAUSE: Duration = Duration::from_secs(2);
 /// The pause grows while opening does not help, since that reads every partition.
@@ -206,7 +207,7 @@ async fn wait_for_store(
     etcd: Option<&EtcdSettings>,
     bays: &[Arc<Bay>],
 ) -> (Metadata, Identity) {
-    let mut last_cause = String::new();
+    let (mut last_cause, began) = (String::new(), Instant::now());
     loop {
         let cause = match open_store(settings, etcd, bays).await {
             Ok(Some(store)) => return store,
@@ -216,7 +217,7 @@ async fn wait_for_store(
         if std::mem::replace(&mut last_cause, cause.clone()) != cause {
             log_wait(cause);
         }
-        sleep(STORE_POLL).await;
+        sleep((began.elapsed() / 8).clamp(STORE_POLL.0, STORE_POLL.1)).await;
     }
 }
 

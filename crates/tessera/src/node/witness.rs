@@ -37,6 +37,9 @@ pub(super) struct CellWitness {
     read_before: Mutex<HashSet<(Vec<Place>, String)>>,
     /// The imprints that this node has left or found, for each cell and name, and so must remove.
     known_imprints: Mutex<HashMap<(Place, String), BTreeSet<String>>>,
+    /// What this node last read under each name. Its next write removes those imprints too, or else the
+    /// last one of every node would stay.
+    last_read: Mutex<HashMap<String, Vec<Bytes>>>,
     whereabouts: Whereabouts,
     data: PathBuf,
 }
@@ -58,6 +61,7 @@ impl CellWitness {
             places: objects.places(),
             read_before: Mutex::default(),
             known_imprints: Mutex::default(),
+            last_read: Mutex::default(),
             whereabouts,
             data,
         }
@@ -73,12 +77,16 @@ impl CellWitness {
         name: &str,
         value: Bytes,
     ) -> tessera_objects::Result<()> {
-        let (imprints, new) =
-            (self.places.markers(place, IMPRINTS), format!("{name}.{}", hex::encode(&value)));
+        let imprint_of = |value: &Bytes| format!("{name}.{}", hex::encode(value));
+        let (imprints, new) = (self.places.markers(place, IMPRINTS), imprint_of(&value));
+        let read = self.last_read.lock().get(name).cloned().unwrap_or_default();
+        let replaced = read.iter().filter(|it| it.len() == value.len() && **it < value);
+        let replaced = Vec::from_iter(replaced.map(imprint_of));
         self.places.markers(place, PROGRESS).replace(name, value).await?;
         self.with_imprints(place, name, |known| known.insert(new.clone()));
         imprints.put(&new, Bytes::new()).await?;
         let older = self.with_imprints(place, name, |known| {
+            known.extend(replaced);
             let rest = known.split_off(&new);
             std::mem::replace(known, rest)
         });
@@ -129,7 +137,9 @@ impl ProgressWitness for CellWitness {
         let (own, others) = future::join(own, future::join_all(others)).await;
         let copies = own?.into_iter().chain(others.into_iter().flatten().flatten());
         self.read_before.lock().insert(asked);
-        Ok(copies.flatten().collect())
+        let copies = Vec::from_iter(copies.flatten());
+        self.last_read.lock().insert(name.to_owned(), copies.clone());
+        Ok(copies)
     }
 
     async fn write(&self, name: &str, value: Bytes) -> Result<()> {

@@ -12,7 +12,7 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use tessera_disk::{DiskRecord, DiskState, Holding, VolumeRecord};
 use tessera_objects::{Bucket, Error, Payload, Result, check_name, conformance};
-use tessera_volumes::{Settings, Volumes};
+use tessera_volumes::{Settings, SilentDisks, Volumes};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, Fault, noise, volume_of};
@@ -272,4 +272,28 @@ async fn nodes_share_the_open_volume_and_close_it_when_it_is_filled() {
     assert_eq!((volumes.len(), volumes.iter().filter(|it| !it.is_sealed).count()), (4, 1));
     let by_partition = futures::stream::iter(0..4).flat_map(|it| nodes[0].list_volumes(it));
     assert_eq!((listed(&nodes[0]).await.unwrap().len(), by_partition.count().await), (45, 45));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_been_told_of_a_silent_disk_uses_it_only_if_there_is_no_other() {
+    let cluster = Cluster::start(4).await;
+    let (node, mut names) = (cluster.node(), Vec::new());
+    SilentDisks([cluster.machines[0].0].into()).announce(&cluster.metadata).await.unwrap();
+    for number in 0..10 {
+        names.push(put(&cluster.node(), number).await.unwrap());
+    }
+    tokio::spawn(node.clone().keep_avoiding_silent_disks(Default::default()));
+    sleep(Duration::from_secs(1)).await;
+    let stored = cluster.files(0).await;
+    for (number, name) in (10..).zip(&names) {
+        put(&node, number).await.unwrap();
+        get(&node, name).await.unwrap();
+    }
+    assert!(!stored.is_empty() && cluster.files(0).await == stored);
+    assert!(!cluster.take_calls("get").contains(&0));
+
+    cluster.set(1, Fault::Killed);
+    put(&node, 20).await.ok();
+    put(&node, 21).await.unwrap();
+    assert!(cluster.files(0).await.len() > stored.len());
 }

@@ -18,12 +18,16 @@ impl Wiring<'_> {
         let (metadata, epoch) = (store.metadata().clone(), objects.owner().epoch);
         let settings = self.settings.repair.settings();
         let repair = Repair::new(metadata, epoch, connector, Arc::new(store.clone()), settings);
+        let avoiding = cell.volumes.clone().keep_avoiding_silent_disks(self.signals.signal());
         self.workers.spawn(async move {
             until_in_use(&objects).await;
-            let _the_rest_is_looked_up_when_needed = cell.volumes.warm_up().await;
-            if is_worker {
-                tokio::join!(cell.places.keep(), repair.run());
-            }
+            let keeping = async {
+                if is_worker {
+                    tokio::join!(cell.places.keep(), repair.run());
+                }
+            };
+            let (_the_rest_is_looked_up_when_needed, (), ()) =
+                tokio::join!(cell.volumes.warm_up(), avoiding, keeping);
         });
     }
 }
