@@ -1,13 +1,13 @@
 //! Whether the store still has a use for an object, which decides what a repair may leave behind.
 
 use tessera_disk::Result;
-use tessera_objects::ObjectKey;
+use tessera_objects::{ObjectKey, TEMPORARY};
 use tessera_store::{Intent, PackRecord, Store, Trashed};
 
 /// What the store has of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
-    /// Nothing names it.
+    /// Nothing names it, or it is temporary.
     None,
     /// It is in the trash, so a holder that lacks it may just have deleted it.
     Trashed,
@@ -26,6 +26,10 @@ pub trait Needs: Send + Sync + 'static {
 #[tessera_runtime::boxed]
 impl Needs for Store {
     async fn need_of(&self, name: &str) -> Result<Need> {
+        // A collection that has lost its marks stops, and the next one makes new ones.
+        if name.starts_with(TEMPORARY) {
+            return Ok(Need::None);
+        }
         let (metadata, objects) = (self.metadata(), self.objects());
         let Some(cell) = objects.cells_ever().find(|cell| objects.has_volumes(*cell)) else {
             return Ok(Need::Live);

@@ -112,8 +112,16 @@ impl Cluster {
     }
 
     pub(crate) fn repairer(&self, scrub_interval: Duration) -> JoinHandle<()> {
+        self.repairer_for(Arc::new(self.clone()), scrub_interval)
+    }
+
+    pub(crate) fn repairer_for(
+        &self,
+        needs: Arc<dyn Needs>,
+        scrub_interval: Duration,
+    ) -> JoinHandle<()> {
         let settings = Settings { repair_after: AFTER, scrub_interval, ..Settings::default() };
-        let (connector, needs) = (Arc::new(self.clone()), Arc::new(self.clone()));
+        let connector = Arc::new(self.clone());
         tokio::spawn(Repair::new(self.metadata.clone(), 0, connector, needs, settings).run())
     }
 
@@ -165,8 +173,8 @@ impl Cluster {
     }
 
     pub(crate) async fn rot(&self, machine: usize, name: &str) {
-        let (bucket, file) =
-            (self.bucket(machine), format!("volumes/{}/{name}", self.acknowledged.lock()[name]));
+        let (volume, flat) = (self.acknowledged.lock()[name], name.replace('/', "_-"));
+        let (bucket, file) = (self.bucket(machine), format!("volumes/{volume}/{flat}"));
         let mut bytes = bucket.get(&file, 0..u64::MAX).await.unwrap().to_vec();
         bytes[3] ^= 1;
         bucket.put(&file, bytes.into()).await.unwrap();

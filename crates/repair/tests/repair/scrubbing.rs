@@ -1,8 +1,11 @@
 //! What disks lose unseen.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use tessera_objects::{Objects, TEMPORARY};
 use tessera_repair::{Condition, Order};
+use tessera_store::Store;
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -64,5 +67,33 @@ fn an_object_with_no_sound_copy_keeps_its_holders_until_nothing_needs_it() {
         sleep(10 * AFTER).await;
         cluster.assert_whole().await;
         assert_eq!(cluster.status().await.disks[0].state, Condition::Drained);
+    });
+}
+
+#[test]
+fn a_rotten_leftover_of_a_collection_raises_no_alarm_and_holds_up_no_drain() {
+    simulate(1, None, async {
+        let cluster = Cluster::of(4).await;
+        let volume = cluster.volume([0, 1, 2], "a", 2).await;
+        let [leftover, in_use] = ["1-a/b", "2-c/d"].map(|it| format!("{TEMPORARY}{it}"));
+        for name in [&leftover, &in_use] {
+            cluster.write(&volume, name).await.unwrap();
+        }
+        cluster.rot(0, &leftover).await;
+        cluster.acknowledged.lock().remove(&leftover);
+        for machine in [1, 2] {
+            cluster.disk(cluster.id(machine)).await.delete(volume.id, &leftover).await.unwrap();
+        }
+        let store = Store::new(cluster.metadata.clone(), Objects::in_memory(), Default::default());
+        cluster.repairer_for(Arc::new(store), AFTER);
+        sleep(2 * AFTER).await;
+        cluster.order(Order::Drain { disks: vec!["m0".into()] }).await.unwrap();
+        sleep(2 * AFTER).await;
+        cluster.assert_whole().await;
+        let status = cluster.status().await;
+        assert_eq!(
+            (status.disks[0].state, status.totals.unmendable_copies),
+            (Condition::Drained, 0)
+        );
     });
 }
