@@ -112,13 +112,11 @@ a property test compares them all.
 
 ## Own disks
 
-**This story is not in the tree.** Its seed 2009 fails with no bug planted, [by a fault of the repair](bugs/volume_stays_unsettled.md). It is [a patch](trials/simulation-on-own-disks.patch) for the commit that took it out.
-
 The story `disks` runs the real holders, cell, repair and keeper of the places on five to seven machines. Every call to a disk passes through its caller's link, and each server has a link of its own.
 Machines are killed and drained, all lose power, and up to two are lost, emptied, put back, rotted or robbed of their last writes. After every write, each acknowledged object must be on every complete holder that has come to no harm.
 
 The other stories have no background work, so a stall of three days costs nothing. Here the workers ask the disks every half second. So the storm is cut off after 30 s, and everything is stopped for the eight days in which late calls land.
-A schedule still makes some 7,000 calls, and the tests run a twentieth as many as of the others.
+A schedule still makes some 7,000 calls, and the tests run a thirtieth as many as of the others.
 
 Its first 11 schedules showed two faults, neither of which lost anything:
 
@@ -128,8 +126,24 @@ Its first 11 schedules showed two faults, neither of which lost anything:
 Two failures were the story's own. It harmed one machine twice, and so made files without their record. And it rotted the only copy of a write that had failed, which holds a repair up as it should.
 1,000 further schedules then passed, from seeds 126 and 1,000 on, before the check on old disks was added.
 
-It catches `BUG_SEAL_ONLY_IN_RECORD` at its 6th schedule, `BUG_AGE_UNCHECKED` at its 12th, and `BUG_OLD_LIST_IS_SERVED` at its 56th. `BUG_ONE_LISTING`, `BUG_TRUST_OWN_SEAL` and `BUG_TWO_ACKNOWLEDGEMENTS` did not show in a search of 200 s each, which was some 70 schedules,
-and are left to the tests of their crates. The story has no restore.
+Seed 2009 then found [a repair that did not end](bugs/volume_stays_unsettled.md).
+
+At first three planted bugs escaped it, since each harms nothing until further faults follow. So it now checks the rules themselves, as the models do: an entry has been synced on three machines when it is acknowledged,
+and no disk takes a write after it has said that it is sealed. A disk that loses its last writes also loses its seals, is sent writes that have slept, and may find its partners kept down.
+
+| Planted | Schedules of 150 that catch it |
+|---|---|
+| `BUG_AGE_UNCHECKED` | 36 |
+| `BUG_TRUST_OWN_SEAL` | 19 |
+| `BUG_TWO_ACKNOWLEDGEMENTS` | 12 |
+| `BUG_SEAL_ONLY_IN_RECORD` | 10 |
+| `BUG_ONE_LISTING` | 4 |
+| `BUG_OLD_LIST_IS_SERVED` | 0, so it is left to the schedules of `crates/places` |
+
+Four of the first 3,000 schedules then failed (243, 324, 1667 and 1856), each with a file left on a disk. An old disk had offered its copy under a new id, and a repair that had not yet heard of that id dropped it without an order to erase.
+The disk offers the copy again within 30 marks, but the story had not waited for that. It now waits until no disk has a file of a volume that does not name it, and fails if that takes over ten minutes.
+
+Its two tests took 216 and 304 s while every owed object was audited after every write. Now a volume is audited again only if its record has changed or something was deleted from it, and a schedule takes 0.4 s of one core. The story has no restore.
 
 `tests/many_disks.rs` counts calls instead:
 

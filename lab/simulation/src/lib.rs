@@ -20,6 +20,7 @@ mod collection;
 mod content;
 pub mod costs;
 mod dice;
+mod disks;
 mod fault_profile;
 mod files;
 mod keys;

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tessera_objects::MemoryBucket;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -54,7 +53,7 @@ pub(crate) struct Link {
 
 impl Link {
     pub(crate) fn new(world: &Arc<World>, name: &str, site: Site, halt: Arc<Halt>) -> Self {
-        let (life, weather) = (CancellationToken::new(), Arc::default());
+        let (life, weather) = (world.new_life(), Arc::default());
         Self {
             world: world.clone(),
             name: name.into(),
@@ -80,7 +79,7 @@ impl Link {
         self.failures.load(Ordering::Relaxed)
     }
 
-    /// Makes a call. `effect` must not wait. Dropping the call does not recall it.
+    /// Makes a call. Only a disk's `effect` waits. Dropping the call does not recall it.
     pub(crate) async fn call<T: Debug + Send + 'static>(
         &self,
         kind: Kind<'_>,
@@ -177,7 +176,7 @@ impl Link {
         let (world, name) = (self.world.clone(), self.name.clone());
         tokio::spawn(async move {
             sleep(delay).await;
-            let answer = effect.now_or_never().expect("a simulated store never waits");
+            let answer = effect.await;
             if writes {
                 world.trace.note(&name, format_args!("{call} -> {answer:?}"));
                 world.audit();

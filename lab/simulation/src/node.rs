@@ -46,7 +46,8 @@ impl Node {
         let link = Link::new(world, name, Site::original(world), halt);
         let metadata = Metadata::new(Arc::new(link.clone()), world.truth.partitions().len() as u16);
         let cells = world.cells().into_iter().map(|bucket| Arc::new(link.to_bucket(bucket)) as _);
-        let objects = Objects::new(Owner::default(), cells.collect());
+        let disks = world.disks.get().map(|disks| vec![disks.cell(&link, &metadata)]);
+        let objects = Objects::new(Owner::default(), disks.unwrap_or_else(|| cells.collect()));
         // It hears of no later change, unless it runs into one.
         at_once(StoredLayout::follow(&world.truth, &objects));
         Self::assemble(link, metadata, objects)

@@ -19,7 +19,7 @@ use crate::{Promise, Violation, collection, keys, migration};
 /// In virtual time. A story that is still going by then is waiting for something that never comes.
 const LONGEST_STORY: Duration = Duration::from_secs(60 * 24 * 3600);
 
-/// Every bug of the models of collection and migration, and some of healing, restores, buckets and second copies, with the story that exposes it soonest.
+/// Every bug of the models of collection and migration, and some of healing, restores, buckets, second copies and own disks, with the story that exposes it soonest.
 pub const BUGS: &[(&str, Story)] = &[
     ("BUG_CHECK_BEFORE_PIN", Story::Collection),
     ("BUG_COMMIT_UNFENCED", Story::Collection),
@@ -64,6 +64,11 @@ pub const BUGS: &[(&str, Story)] = &[
     ("BUG_SAME_CELL", Story::Copies),
     ("BUG_SECOND_UNCONDITIONAL", Story::Copies),
     ("BUG_SOURCE_UNVERIFIED", Story::Copies),
+    ("BUG_AGE_UNCHECKED", Story::Disks),
+    ("BUG_SEAL_ONLY_IN_RECORD", Story::Disks),
+    ("BUG_ONE_LISTING", Story::Disks),
+    ("BUG_TRUST_OWN_SEAL", Story::Disks),
+    ("BUG_TWO_ACKNOWLEDGEMENTS", Story::Disks),
 ];
 
 /// What the nodes of a schedule are doing.
@@ -105,6 +110,8 @@ pub enum Story {
     Listings,
     /// The same as `Collection`, with two copies of each pack, while cells are drained, retired and lost.
     Copies,
+    /// The same as `Collection`, on own disks that are killed, drained, lost and repaired.
+    Disks,
 }
 
 impl Story {
@@ -127,6 +134,7 @@ impl Story {
         Self::Sleepers,
         Self::Listings,
         Self::Copies,
+        Self::Disks,
     ];
 
     /// Its name on the command line.
@@ -149,6 +157,7 @@ impl Story {
             Self::Sleepers => "sleepers",
             Self::Listings => "listings",
             Self::Copies => "copies",
+            Self::Disks => "disks",
         }
     }
 
@@ -169,6 +178,7 @@ impl Story {
             Self::Listings => keys::listings::tell(world).boxed_local(),
             Self::FreezeRace => keys::tell_race(world).boxed_local(),
             Self::Copies => collection::copies::tell(world).boxed_local(),
+            Self::Disks => collection::disks::tell(world).boxed_local(),
             Self::Mistakes => files::mistakes::tell(world).boxed_local(),
             Self::RestoreRace => files::restore_race::tell(world).boxed_local(),
             Self::Healing => files::healing::tell(world).boxed_local(),

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::costs::CallLog;
 use crate::dice::one_of;
+use crate::disks::Disks;
 use crate::fault_profile::{Fate, FaultProfile};
 use crate::keys::LegacyBucket;
 use crate::legacy::Estate;
@@ -35,6 +36,8 @@ pub(crate) struct World {
     pub(crate) bucket: Arc<MemoryBucket>,
     /// The cells after the first, in a story that has any.
     pub(crate) more_cells: OnceLock<Vec<Arc<MemoryBucket>>>,
+    /// In a story that has them, they are the only cell.
+    pub(crate) disks: OnceLock<Disks>,
     pub(crate) legacy: Mutex<Estate>,
     pub(crate) legacy_bucket: Mutex<LegacyBucket>,
     /// What nodes migrate with, if the story has a legacy hub.
@@ -49,6 +52,8 @@ pub(crate) struct World {
     pub(crate) call_log: Option<Arc<CallLog>>,
     /// Cancelled by the first violation.
     pub(crate) broken: CancellationToken,
+    /// The life of each node is a part of it.
+    era: Mutex<CancellationToken>,
     violation: Mutex<Option<Violation>>,
     is_calm: AtomicBool,
     inspects_reused_chunks: AtomicBool,
@@ -74,6 +79,8 @@ impl World {
             engine,
             bucket: Arc::default(),
             more_cells: OnceLock::new(),
+            disks: OnceLock::new(),
+            era: Mutex::default(),
             legacy: Mutex::default(),
             legacy_bucket: Mutex::default(),
             migration: OnceLock::new(),
@@ -104,7 +111,23 @@ impl World {
 
     /// An object as it is at this instant.
     pub(crate) fn object(&self, key: &ObjectKey) -> Option<Bytes> {
+        if let Some(disks) = self.disks.get() {
+            return disks
+                .object(self, &key.name)
+                .map_err(|it| self.violate(Promise::Reachable, it))
+                .ok();
+        }
         self.cells()[usize::from(key.cell.0)].get(&key.name, 0..u64::MAX).now_or_never()?.ok()
+    }
+
+    /// A life for a node that starts now.
+    pub(crate) fn new_life(&self) -> CancellationToken {
+        self.era.lock().child_token()
+    }
+
+    /// Crashes every node and server. What they have sent may still arrive.
+    pub(crate) fn end_every_life(&self) {
+        std::mem::take(&mut *self.era.lock()).cancel();
     }
 
     /// Makes every node that starts from now on forward to the legacy hub.
@@ -159,6 +182,9 @@ impl World {
             && let Err(problem) = self.reachable.audit(self).and_then(|()| self.doubled.audit(self))
         {
             self.violate(Promise::Reachable, problem);
+        }
+        if let Some(Err(problem)) = self.disks.get().map(|disks| disks.audit(self)) {
+            self.violate(Promise::Saved, problem);
         }
     }
 

@@ -24,13 +24,19 @@ const FAULTS: &[&str] = &[
     "crashes",
 ];
 
+/// A schedule on disks makes some 7,000 calls, and the others a few hundred.
+fn share_of(story: Story, schedules: u64) -> u64 {
+    if story == Story::Disks { schedules / 30 } else { schedules }
+}
+
 /// A story in which one of `deeds` never happened would be safe for no good reason.
 fn assert_keeps_every_promise(story: Story, deeds: &[&str]) {
-    let Findings { schedules, counts, failure } = search(story, None, 0..SCHEDULES, THREADS);
+    let wanted = share_of(story, SCHEDULES);
+    let Findings { schedules, counts, failure } = search(story, None, 0..wanted, THREADS);
     if let Some((schedule, violation)) = failure {
         panic!("{violation}\nreplay it with: {schedule}");
     }
-    assert_eq!(schedules, SCHEDULES);
+    assert_eq!(schedules, wanted);
     for what in FAULTS.iter().chain(deeds) {
         assert!(counts.get(what).is_some_and(|times| *times > 0), "no {what} in {counts:?}");
     }
@@ -65,6 +71,26 @@ fn second_copies_survive_collection_retirement_and_a_lost_cell() {
         "copies destroyed",
     ];
     assert_keeps_every_promise(Story::Copies, &deeds);
+}
+
+#[test]
+fn own_disks_keep_every_promise_while_they_are_killed_lost_and_repaired() {
+    let deeds = [
+        "uploads of chunks",
+        "packs swept",
+        "strays deleted",
+        "entries logged",
+        "nodes cut off",
+        "machines killed",
+        "losses of all power",
+        "machines lost",
+        "disks drained",
+        "disks emptied",
+        "disks put back",
+        "disks that rotted",
+        "writes lost unseen",
+    ];
+    assert_keeps_every_promise(Story::Disks, &deeds);
 }
 
 #[test]
@@ -228,7 +254,7 @@ fn an_import_that_believes_one_list_of_files_is_caught() {
 /// The first run is on a thread that has run other seeds, as in a search. The replay is not.
 fn assert_replays_exactly(story: Story) {
     let mut traces = BTreeSet::new();
-    for seed in 0..200 {
+    for seed in 0..share_of(story, 200) {
         let schedule = Schedule { story, seed, planted: None };
         let (searched, first, second) = (schedule.run(), schedule.replay(), schedule.replay());
         let parting = first.lines.iter().zip(&second.lines).find(|(one, other)| one != other);
@@ -291,6 +317,7 @@ fn every_bug_of_the_models_has_a_counterpart() {
         Story::Sleepers,
         Story::Listings,
         Story::Copies,
+        Story::Disks,
     ];
     let of_these_models = BUGS
         .iter()
@@ -303,7 +330,8 @@ fn assert_catch_their_bugs(stories: &[Story]) {
         let (mut first, mut is_caught) = (0, false);
         // In some schedules a bug only blocks the work, which does not count as catching it.
         while !is_caught {
-            let failure = search(story, Some(bug), first..MOST_TO_CATCH, THREADS).failure;
+            let seeds = first..share_of(story, MOST_TO_CATCH);
+            let failure = search(story, Some(bug), seeds, THREADS).failure;
             let (schedule, violation) = failure.unwrap_or_else(|| panic!("{bug} went unnoticed"));
             println!("{schedule}\n    {violation}");
             (first, is_caught) = (schedule.seed + 1, violation.promise != Promise::Progress);
@@ -335,6 +363,12 @@ fn every_bug_planted_in_healing_or_a_restore_is_caught() {
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 fn every_bug_planted_in_second_copies_is_caught() {
     assert_catch_their_bugs(&[Story::Copies]);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
+fn every_bug_planted_in_own_disks_is_caught() {
+    assert_catch_their_bugs(&[Story::Disks]);
 }
 
 #[test]

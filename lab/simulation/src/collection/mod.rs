@@ -7,6 +7,7 @@
 pub(crate) mod chunked;
 mod client;
 pub(crate) mod copies;
+pub(crate) mod disks;
 pub(crate) mod race;
 
 use std::sync::Arc;
