@@ -230,3 +230,26 @@ async fn answers_within<T>(
     }
     Ok(answers)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tessera_objects::{MemoryBucket, Owner};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn nodes_that_each_write_one_checkpoint_leave_one_imprint_in_all() {
+        let bucket = Arc::new(MemoryBucket::default());
+        let objects = Objects::new(Owner { store: 1, epoch: 0 }, vec![bucket]);
+        let node = || CellWitness::new(&objects, Whereabouts::S3, PathBuf::new());
+        for progress in 1..=20 {
+            let node = node();
+            node.read("group").await.unwrap();
+            node.write("group", vec![progress].into()).await.unwrap();
+        }
+        tokio::time::sleep(PATIENCE).await;
+        assert_eq!(node().imprints("group").await.unwrap(), [&[20][..]]);
+    }
+}
