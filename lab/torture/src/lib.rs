@@ -13,6 +13,7 @@ pub mod check;
 pub mod content;
 pub mod faults;
 pub mod history;
+pub mod isolation;
 mod keys;
 pub mod operator;
 pub mod report;

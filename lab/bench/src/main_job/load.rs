@@ -233,6 +233,7 @@ impl Job {
         let deadline = due + if self.balancer.is_some() { PATIENCE_WITH_RETRIES } else { PATIENCE };
         let mut longest_wait = Duration::ZERO;
         let (stages, server);
+        let mut servers = Vec::new();
         let last_server = |all: &[Exchange]| all.last().map(|it| it.server.clone());
         let (class, bytes, outcome) = match kind {
             Kind::Pull(range) => {
@@ -242,6 +243,10 @@ impl Job {
                 let pull = waits::longest(due, until(deadline, pull));
                 let ((outcome, waited), exchanges) = lab_driver::traced(pull).await;
                 (longest_wait, server) = (waited, last_server(&exchanges));
+                if self.balancer.is_some() {
+                    servers.extend(exchanges.iter().map(|it| it.server.clone()));
+                    servers.dedup();
+                }
                 stages = lateness::stages(&exchanges, std::time::Instant::now());
                 (class, range.end - range.start, outcome)
             }
@@ -278,6 +283,7 @@ impl Job {
             stages,
             client: String::new(),
             server: server.unwrap_or_default(),
+            servers,
         }
     }
 

@@ -53,6 +53,9 @@ pub(crate) struct Sample {
     /// The load machine, if it has a name, and the server of the last request.
     pub(crate) client: String,
     pub(crate) server: String,
+    /// For a pull that may be retried, each server that it asked, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) servers: Vec<String>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,19 +6,20 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lab_cluster::{
-    ADMIN_TOKEN, Cluster, LEGACY_TOKEN, Launch, LegacyHub, Options, Process, Shape, binary,
-    free_address,
+    ADMIN_TOKEN, Cluster, DiskServers, LEGACY_TOKEN, Launch, LegacyHub, Options, Process, Shape,
+    binary, free_address,
 };
 use lab_s3::{Config, S3};
 use rustix::thread::{CpuSet, sched_getaffinity};
+use tessera_repair::{Condition, Status};
 use tokio::time::{sleep, timeout};
 
 use super::table::Table;
-use crate::processes::{Processes, TESSERA};
+use crate::processes::{DISK, Processes, TESSERA};
 
 const CORES_PER_NODE: usize = 2;
 const PROBES_AT_ONCE: usize = 32;
@@ -38,6 +39,9 @@ pub(super) struct Args {
     /// How many nodes start together. Each takes about 20 MB.
     #[arg(long, default_value_t = 1000)]
     nodes: usize,
+    /// Starts so many disk servers with them, in place of an S3 cell. Each takes about 10 MB of disk.
+    #[arg(long, default_value_t = 0)]
+    disks: usize,
     /// How many etcd groups there are.
     #[arg(long, default_value_t = 4)]
     groups: usize,
@@ -79,12 +83,20 @@ pub(super) async fn run(args: Args) -> Result<Table> {
 
     let began = Instant::now();
     let launch = |number| site.launch(folder.path(), number);
+    let disk_servers = (0..args.disks).map(|number| site.launch_disk_server(folder.path(), number));
+    let disk_servers: Vec<_> = disk_servers.collect::<Result<_>>()?;
     let mut nodes: Vec<_> = (0..args.nodes).map(launch).collect::<Result<_>>()?;
     let ready = count_until(&nodes, args.patience, |node| site.is_ready(node)).await;
     table.add(&case, "nodes that became ready", ready as f64).at_least(args.nodes as f64);
     table.add(&case, "until then, s", began.elapsed().as_secs_f64());
     if ready < args.nodes {
         return Ok(table);
+    }
+    if args.disks > 0 {
+        let joined =
+            count_until(&nodes[..1], args.patience, |node| site.has_disks(node, args.disks));
+        ensure!(joined.await == 1, "the disks did not all join");
+        table.add(&case, "until all disks were up, s", began.elapsed().as_secs_f64()).at_most(60.0);
     }
     // An earlier release does not say whom it knows.
     if site.known_gateways(&nodes[0]).await?.is_some() {
@@ -105,6 +117,7 @@ pub(super) async fn run(args: Args) -> Result<Table> {
     sleep(SETTLING).await;
     let count = nodes.len() as f64;
     let mut processes = Vec::from_iter(nodes.iter().map(|it| (TESSERA.into(), it.process.pid())));
+    processes.extend(disk_servers.iter().map(|it| (DISK.into(), it.pid())));
     let members = site.cluster.describe().processes.into_iter();
     processes.extend(members.filter_map(|member| Some((member.role, member.pid?))));
     let (calls, used) = Processes(processes).meter(site.calls_each_second(args.idle)).await;
@@ -114,6 +127,9 @@ pub(super) async fn run(args: Args) -> Result<Table> {
     table.add(&case, "idle calls of a node each second", all_calls / count).at_most(5.0);
     table.add(&case, "the first group's share of them", calls[0] / all_calls);
     table.add(&case, "idle millicores of a node", 1e3 * cores(TESSERA) / count);
+    if args.disks > 0 {
+        table.add(&case, "idle millicores of a disk server", 1e3 * cores(DISK) / args.disks as f64);
+    }
     table.add(&case, "idle cores of etcd", cores("etcd"));
 
     for (name, path) in PAGES {
@@ -156,23 +172,41 @@ impl Site {
         std::fs::write(&file, users.collect::<String>())?;
         let legacy = LegacyHub::start_with(&["--users-file", &file.to_string_lossy()]).await?;
         let (partitions, groups) = (args.partitions, cluster.etcd_config().groups);
-        let settings = format!("partitions = {partitions}\n[etcd]\ngroups = {groups:?}");
+        let objects = if args.disks > 0 { "objects = 'disks'\n" } else { "" };
+        let settings = format!("{objects}partitions = {partitions}\n[etcd]\ngroups = {groups:?}");
+        let cells = Vec::from_iter((args.disks == 0).then_some(cell));
         let http = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build()?;
-        Ok(Self { cluster, legacy, config: Config::new(&settings, &[cell])?, http })
+        Ok(Self { cluster, legacy, config: Config::new(&settings, &cells)?, http })
     }
 
-    /// Starts a node on a few cores, as on a small machine.
-    fn launch(&self, folder: &Path, number: usize) -> Result<Node> {
+    /// Runs `tessera` on a few cores, as on a small machine.
+    fn on_machine(&self, folder: &Path, name: &str, number: usize) -> Result<Launch> {
         let allowed = sched_getaffinity(None)?;
         let cores = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).cycle();
         let cores = cores.skip(number * CORES_PER_NODE).take(CORES_PER_NODE);
         let cores = Vec::from_iter(cores.map(|core| core.to_string())).join(",");
+        let launch = Launch::new(name, "/usr/bin/taskset", folder.join("log"));
+        Ok(launch.args(["-c", &cores]).arg(binary("tessera")?).envs(DiskServers::KEYS))
+    }
+
+    fn launch_disk_server(&self, folder: &Path, number: usize) -> Result<Process> {
+        let name = format!("disk-{number:04}");
+        std::fs::create_dir(folder.join(&name))?;
+        self.on_machine(folder, &name, number)?
+            .args(["disk", "serve", "--machine", &name, "--listen", &free_address()?.to_string()])
+            .args(["--log", "warn"])
+            .args(self.config.arguments())
+            .arg("--disk")
+            .arg(folder.join(&name))
+            .spawn()
+    }
+
+    fn launch(&self, folder: &Path, number: usize) -> Result<Node> {
         let (name, address, admin) =
             (format!("node-{number:04}"), free_address()?, free_address()?);
         let (url, admin_url) = (format!("http://{address}"), format!("http://{admin}"));
-        let process = Launch::new(&name, "/usr/bin/taskset", folder.join("log"))
-            .args(["-c", &cores])
-            .arg(binary("tessera")?)
+        let process = self
+            .on_machine(folder, &name, number)?
             .args(["serve", "--name", &name, "--direct-url", &url, "--legacy", &self.legacy.url])
             .args(["--listen", &address.to_string(), "--admin-listen", &admin.to_string()])
             .args(["--cache-memory", "16MiB", "--max-connections", "2000", "--log", "warn"])
@@ -193,6 +227,14 @@ impl Site {
 
     async fn is_ready(&self, node: &Node) -> bool {
         matches!(timeout(Duration::from_secs(1), self.get(node, "/health/ready")).await, Ok(Ok(_)))
+    }
+
+    async fn has_disks(&self, node: &Node, count: usize) -> bool {
+        let status = self.get(node, "/api/disks").await.ok();
+        let status = status.and_then(|it| serde_json::from_str::<Status>(&it).ok());
+        status.is_some_and(|it| {
+            it.in_state(Condition::Up).count() == count && it.places == it.wanted_places
+        })
     }
 
     async fn known_gateways(&self, node: &Node) -> Result<Option<f64>> {

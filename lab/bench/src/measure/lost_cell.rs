@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use futures::future::try_join_all;
 use lab_cluster::{Cluster, Operator, Options, Shape};
@@ -14,12 +14,13 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::table::Table;
+use super::under_fault::{judge_on_time, longest_wait, play_beside};
 use crate::main_job::estate::{Estate, path};
-use crate::main_job::lateness::spent_ms;
-use crate::main_job::load::{Share, play};
-use crate::main_job::operate::{operate, prepare, watch};
-use crate::main_job::record::{Class, Outcome, Sample, count_failed};
-use crate::main_job::workload::{self, ON_TIME_SHARE, Workload};
+use crate::main_job::load::Share;
+use crate::main_job::operate::prepare;
+use crate::main_job::record::{Class, Sample, count_failed};
+use crate::main_job::workload::{self, Workload};
+use crate::processes::LOAD;
 use crate::site::Site;
 
 /// Seconds of the run. A cell that is destroyed or retired stays so.
@@ -85,29 +86,11 @@ async fn suffer(fault: Fault, args: &Args, table: &mut Table) -> Result<()> {
     site.make_cold().await?;
 
     let (cluster, start) = (site.cluster().context("no cluster")?, Instant::now());
-    let daemons = site.daemons();
-    let (played, operated, watched, repair) = tokio::try_join!(
-        play(workload, &estate, &site.gateways, Share::ALL, start),
-        operate(workload, &estate, &site.operators, start),
-        async { Ok(watch(workload, &daemons, start).await) },
-        strike(fault, cluster, start),
-    )?;
-    for sample in &played.samples {
-        if let Outcome::Wrong(what) = &sample.outcome {
-            bail!("a promise was broken: {what}");
-        }
-        if sample.longest_wait_seconds > LONGEST_WAIT_SECONDS
-            && let Some(operations) = &operated.operations
-        {
-            let mut spent = spent_ms(sample, &operations.phases);
-            spent.retain(|_, ms| *ms > 100.0);
-            let Sample { bytes, start_seconds, .. } = sample;
-            eprintln!("A pull of {bytes} bytes at {start_seconds:.1} s spent, in ms: {spent:.0?}");
-        }
-    }
-    played.notes.iter().chain(&operated.notes).for_each(|note| eprintln!("{note}"));
+    let is_notable = |pull: &Sample| pull.longest_wait_seconds > LONGEST_WAIT_SECONDS;
+    let (strike, job) = (strike(fault, cluster, start), (workload, &estate, Share::ALL));
+    let (record, repair) = play_beside(strike, job, &site, start, is_notable).await?;
     let (pushes, pulls): (Vec<_>, Vec<_>) =
-        played.samples.iter().partition(|it| it.class == Class::Push);
+        record.samples.iter().partition(|it| it.class == Class::Push);
     let (before, after) =
         pulls.into_iter().partition(|it| it.start_seconds < FAULT.start as f64 - 1.0);
     judge_pulls(table, &format!("before {fault:?}"), None, before);
@@ -116,15 +99,21 @@ async fn suffer(fault: Fault, args: &Args, table: &mut Table) -> Result<()> {
     let failed = table.add(case, "failed pushes", count_failed(pushes.into_iter()));
     if fault != Fault::Destroyed {
         failed.at_most(0.0);
-        ensure!(operated.operations.is_some_and(|it| it.finished), "the migration did not finish");
+        ensure!(record.operations.is_some_and(|it| it.finished), "the migration did not finish");
     }
     if fault == Fault::Frozen {
-        let used = |role| watched.processor_seconds.get(role).map_or(0.0, |it| it / SECONDS as f64);
+        let used = |role| record.processor_seconds.get(role).map_or(0.0, |it| it / SECONDS as f64);
         table.add(case, "busy cores of Ceph", ["osd", "rgw", "mon"].map(used).iter().sum());
         table.add(
             case,
             "busy cores in all",
-            watched.processor_seconds.values().sum::<f64>() / SECONDS as f64,
+            record
+                .processor_seconds
+                .iter()
+                .filter(|(role, _)| *role != LOAD)
+                .map(|it| it.1)
+                .sum::<f64>()
+                / SECONDS as f64,
         );
     } else {
         let seconds = repair.map_or(f64::INFINITY, |took| took.as_secs_f64());
@@ -185,12 +174,7 @@ async fn until_repaired(operator: &Operator, lost: Option<usize>) -> Result<Opti
 
 /// The files of the backlog are stored during the run, so they may have had one copy.
 fn judge_pulls(table: &mut Table, case: &str, fault: Option<Fault>, pulls: Vec<&Sample>) {
-    let on_time = pulls.iter().filter(|pull| pull.is_on_time()).count() as f64 / pulls.len() as f64;
-    table.add(case, "pulls", pulls.len() as f64);
-    let on_time = table.add(case, "on time, %", 100.0 * on_time);
-    if matches!(fault, Some(Fault::Frozen | Fault::Drained)) {
-        on_time.at_least(100.0 * ON_TIME_SHARE);
-    }
+    judge_on_time(table, case, &pulls, matches!(fault, Some(Fault::Frozen | Fault::Drained)));
     let (new, old): (Vec<&Sample>, Vec<_>) = pulls.into_iter().partition(|pull| pull.in_backlog);
     for (pulls, names, had_two) in [
         (old, ["failed pulls of stored files", "their longest wait, s"], true),
@@ -200,8 +184,7 @@ fn judge_pulls(table: &mut Table, case: &str, fault: Option<Fault>, pulls: Vec<&
         if had_two || fault != Some(Fault::Destroyed) {
             failed.at_most(0.0);
         }
-        let longest = pulls.iter().map(|pull| pull.longest_wait_seconds).fold(0.0, f64::max);
-        let longest = table.add(case, names[1], longest);
+        let longest = table.add(case, names[1], longest_wait(&pulls));
         if fault == Some(Fault::Frozen) {
             longest.at_most(LONGEST_WAIT_SECONDS);
         }

@@ -33,6 +33,7 @@ mod lfs_files;
 mod long_backup;
 mod long_manifest;
 mod lost_cell;
+mod lost_machine;
 mod many_repositories;
 mod many_tokens;
 mod many_workers;
@@ -47,14 +48,17 @@ mod plan_accuracy;
 mod popular_base;
 mod programs;
 mod regroup;
+mod repair;
 mod resuming;
 mod s3;
 mod slow_member;
 mod slow_uploads;
+mod slowed_disk;
 mod store;
 mod stream;
 mod switch;
 mod table;
+mod under_fault;
 mod verification;
 mod warm_reads;
 mod write_cost;
@@ -142,6 +146,8 @@ enum Benchmark {
     LongManifest(long_manifest::Args),
     /// The main job with two copies, while a storage daemon is frozen, or a cell destroyed or retired.
     LostCell(lost_cell::Args),
+    /// The main job on own disks, while a server is killed, frozen, cut off or slow.
+    LostMachine(lost_machine::Args),
     /// The cost and memory of migrating 400,000 small repositories.
     ManyRepositories(many_repositories::Args),
     /// The calls of a switch, a pull and a new token, beside up to a million legacy tokens.
@@ -168,6 +174,8 @@ enum Benchmark {
     PopularBase(popular_base::Args),
     /// The main job while the store goes from one etcd group to three, and back to two.
     Regroup(regroup::Args),
+    /// How long the repair of own disks takes, and how likely a volume is to be lost, in virtual time.
+    Repair(repair::Args),
     /// What a collection, a check or a restore reads in all, when it is killed and resumed.
     Resuming(resuming::Args),
     /// The S3 bridge: the processor time of reads, and the space of uploads in parts.
@@ -224,6 +232,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::LongBackup(args) => long_backup::run(args).await?,
         Benchmark::LongManifest(args) => long_manifest::run(args).await?,
         Benchmark::LostCell(args) => lost_cell::run(args).await?,
+        Benchmark::LostMachine(args) => lost_machine::run(args).await?,
         Benchmark::ManyRepositories(args) => many_repositories::run(args).await?,
         Benchmark::ManyTokens(args) => many_tokens::run(args),
         Benchmark::ManyWorkers(args) => many_workers::run(args),
@@ -237,6 +246,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::PlanAccuracy(args) => plan_accuracy::run(args).await?,
         Benchmark::PopularBase(args) => popular_base::run(args).await?,
         Benchmark::Regroup(args) => regroup::run(args).await?,
+        Benchmark::Repair(args) => repair::run(args)?,
         Benchmark::Resuming(args) => resuming::run(args)?,
         Benchmark::SlowMember(args) => slow_member::run(args).await?,
         Benchmark::SlowUploads(args) => slow_uploads::run(args).await?,

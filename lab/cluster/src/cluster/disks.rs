@@ -54,6 +54,8 @@ impl Cluster {
     pub(super) fn prepare_disk(&self, daemon: &Daemon) -> Result<Launch> {
         let launch =
             self.launch_disk_server(&daemon.name, &self.data(&daemon.name), daemon.address)?;
+        let advertised = self.plan.options.advertised.get(&daemon.name);
+        let launch = launch.args(advertised.map(|it| format!("--advertise={it}")));
         let zone = self.plan.options.zones.get(&daemon.machine);
         Ok(launch.args(zone.into_iter().flat_map(|zone| ["--zone", zone])))
     }

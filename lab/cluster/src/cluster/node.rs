@@ -68,9 +68,9 @@ impl Cluster {
         }
         // On one machine, each disk server stands for another.
         let beside = |disk: &&Daemon| disk.machine == daemon.machine;
-        if let [disk] =
-            Vec::from_iter(self.plan.with_role(Role::Disk).into_iter().filter(beside))[..]
-        {
+        let disks = Vec::from_iter(self.plan.with_role(Role::Disk).into_iter().filter(beside));
+        let paired = disks.get(number).filter(|_| self.plan.options.pairs_nodes_with_disks);
+        if let Some(disk) = paired.or(disks.first().filter(|_| disks.len() == 1)) {
             launch = launch.env("TESSERA_MACHINE", &disk.name);
         }
         // A variable and not a flag, since older builds are started in the same way.

@@ -127,6 +127,12 @@ pub struct Options {
     /// The zone of each machine that has one. Disk servers are told theirs.
     #[serde(default)]
     pub zones: BTreeMap<String, String>,
+    /// On one machine, whether each node counts as the machine of the disk server with its number.
+    #[serde(default)]
+    pub pairs_nodes_with_disks: bool,
+    /// The disk servers that are reached through another address than their own, by name.
+    #[serde(default)]
+    pub advertised: BTreeMap<String, SocketAddr>,
     /// Added to each trip to etcd by a node or a disk server. For a temporary cluster only.
     #[serde(skip)]
     pub etcd_delay: Duration,
@@ -142,6 +148,8 @@ impl Default for Options {
             s3_addresses: Vec::new(),
             spare_etcd_groups: 0,
             zones: BTreeMap::new(),
+            pairs_nodes_with_disks: false,
+            advertised: BTreeMap::new(),
             etcd_delay: Duration::ZERO,
             partitions: 64,
             osd_gib: 16,

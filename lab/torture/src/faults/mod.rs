@@ -6,7 +6,7 @@ mod groups;
 pub(crate) mod holders;
 mod lies;
 mod mistakes;
-mod network;
+pub(crate) mod network;
 mod orders;
 mod overload;
 mod plan;
@@ -107,7 +107,8 @@ impl<'a> Nemesis<'a> {
             struck_by(Kind::ClockJump).try_for_each(|member| nemesis.set_clock(member, "+0"))?;
         }
         if nemesis.kinds.iter().any(|kind| kind.needs_own_network()) {
-            nemesis.network = Some(Network::start(stage, &tools).await?);
+            let names = stage.members.iter().map(|member| member.name.clone()).collect();
+            nemesis.network = Some(Network::start(names, &stage.folder, &tools).await?);
         }
         Ok(nemesis)
     }
@@ -238,9 +239,11 @@ impl<'a> Nemesis<'a> {
             }
             Kind::Partition | Kind::OneWayPartition => {
                 let network = self.network.as_ref().expect("it was prepared");
-                network.cut(member, &self.links(kind, member, random)).await?;
+                let links = self.links(kind, member, random).into_iter();
+                let links = Vec::from_iter(links.map(|(from, to)| (&*from.name, &*to.name)));
+                network.cut(&member.name, &links).await?;
                 sleep(long).await;
-                network.heal(member).await?;
+                network.heal(&member.name).await?;
             }
             Kind::OldDisk => {
                 let snapshot = stage.control_file(member, "snapshot");

@@ -4,42 +4,42 @@
 //! connection can be marked with both its ends, and a cut silently drops what arrives on it.
 
 use std::fmt::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use lab_tools::Debian;
 
-use crate::stage::{Member, Stage, sandbox};
+use crate::stage::sandbox;
 
 const FIRST_GROUP: u32 = 50_000;
 
-pub(super) struct Network {
+pub(crate) struct Network {
     tools: Debian,
     folder: PathBuf,
-    /// A member's number in a mark is its place here, from 1. Clients are 0, and are never cut off.
+    /// A member's number in a mark is its place here, from 1. All others, such as clients, are 0 and have no name.
     names: Vec<String>,
 }
 
 impl Network {
     /// Gives each member its group. None may have started yet.
-    pub(super) async fn start(stage: &Stage, tools: &Debian) -> Result<Self> {
+    pub(crate) async fn start(names: Vec<String>, stage: &Path, tools: &Debian) -> Result<Self> {
+        let folder = stage.join("control");
         let mut rules =
             String::from("table ip marks { chain sent { type filter hook output priority 0\n");
-        for (member, number) in stage.members.iter().zip(1u32..) {
+        for (name, number) in names.iter().zip(1u32..) {
             let group = FIRST_GROUP + number;
-            std::fs::write(stage.control_file(member, "group"), group.to_string())?;
+            std::fs::write(folder.join(format!("{name}.group")), group.to_string())?;
             let from = format!("meta skgid {group} ct direction");
             writeln!(rules, "{from} original ct mark set ct mark and 0xff00 or {number}")?;
             writeln!(rules, "{from} reply ct mark set ct mark and 0x00ff or {}", number << 8)?;
         }
-        let names = stage.members.iter().map(|member| member.name.clone()).collect();
-        let network = Self { tools: tools.clone(), folder: stage.folder.join("control"), names };
+        let network = Self { tools: tools.clone(), folder, names };
         network.apply("marks", rules + "}\n}\n").await?;
         Ok(network)
     }
 
     /// Drops every packet from the first of a pair to the second, until `owner`'s cut is healed.
-    pub(super) async fn cut(&self, owner: &Member, pairs: &[(&Member, &Member)]) -> Result<()> {
+    pub(crate) async fn cut(&self, owner: &str, pairs: &[(&str, &str)]) -> Result<()> {
         let table = self.table(owner);
         let mut rules =
             format!("table ip {table} {{ chain arrived {{ type filter hook input priority 0\n");
@@ -51,16 +51,16 @@ impl Network {
         self.apply(&table, rules + "}\n}\n").await
     }
 
-    pub(super) async fn heal(&self, owner: &Member) -> Result<()> {
+    pub(crate) async fn heal(&self, owner: &str) -> Result<()> {
         let table = self.table(owner);
         self.apply(&table, format!("delete table ip {table}\n")).await
     }
 
-    fn number(&self, member: &Member) -> usize {
-        1 + self.names.iter().position(|name| *name == member.name).expect("it is on the stage")
+    fn number(&self, member: &str) -> usize {
+        self.names.iter().position(|name| name == member).map_or(0, |place| place + 1)
     }
 
-    fn table(&self, owner: &Member) -> String {
+    fn table(&self, owner: &str) -> String {
         format!("cut{}", self.number(owner))
     }
 

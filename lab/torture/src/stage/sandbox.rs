@@ -3,7 +3,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +14,11 @@ const INSIDE: &str = "TESSERA_TORTURE_SANDBOX";
 /// Whether this process is in the sandbox, and so may filter packets and mount disks.
 pub(crate) fn inside() -> bool {
     std::env::var_os(INSIDE).is_some()
+}
+
+/// The folder that [`enter`] was given, if that has started this process.
+pub(crate) fn folder() -> Option<PathBuf> {
+    Some(Path::new(&std::env::var_os("TESSERA_LAB_WRAPPER")?).parent()?.to_owned())
 }
 
 /// Runs this program again with these arguments, in a sandbox if the machine allows one, and says
