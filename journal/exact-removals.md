@@ -13,7 +13,8 @@ A prune made room, and the commit then looked whole without its weights.
 | A table of pruned files beside the tombstones | No. An upload and a later purge would both have to clear it, and a purge's transaction has no room for another write for each file. |
 | **A field in the tombstone** | **Chosen.** It comes and goes with the tombstone. A purge by hash overwrites it, which gives the owner a way to hide the file. |
 
-The download gets a 410. `EntryNotFound` would have been a wrong answer: libraries take it for a file that the revision never had, remember that, and go on without it.
+The download gets a 404 with the code `Pruned`. `EntryNotFound` would have been a wrong answer: libraries take it for a file that the revision never had, remember that, and go on without it.
+The status was 410 at first. But libraries go by the code, so that gained nothing, and it broke the scripts that expect the 404 of release 0.3.
 
 We had earlier left a late tag alone, because to refuse it "would take a walk of its tree, and would also forbid tagging a commit from which a secret was purged". The field ends the second objection.
 The tag's transaction could have depended on the record that every purge rewrites, but steady purges would then starve the tag of a large tree. So prunes have a record of their own, and a repository without one walks nothing.

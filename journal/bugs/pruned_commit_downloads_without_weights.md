@@ -6,7 +6,7 @@
 
 **Cause.** A prune left the tombstone of a purge, and a purged file is left out of every listing.
 
-**Fix.** A tombstone says which of the two made it. A pruned file stays listed, its download gets a 410, and a tag of its commit is refused (`catalog/src/pruned.rs`). [The options](../exact-removals.md#a-pruned-file).
+**Fix.** A tombstone says which of the two made it. A pruned file stays listed, its download fails, and a tag of its commit is refused (`catalog/src/pruned.rs`). [The options](../exact-removals.md#a-pruned-file).
 
 **Test.** `lab/scenarios/tests/collection/removals.rs`, and `a_tag_that_does_not_depend_on_prunes_is_caught`. `models/prune.pml` has `BUG_TAG_IGNORES_PRUNES`.
 

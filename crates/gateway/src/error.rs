@@ -171,7 +171,7 @@ impl From<HubError> for Error {
                 (reply.code, reply.commit) = (Some("EntryNotFound"), Some(commit));
             }
             // Clients take `EntryNotFound` for a file that the revision never had, and go on without it.
-            HubError::Pruned(_) => (reply.status, reply.code) = (StatusCode::GONE, Some("Pruned")),
+            HubError::Pruned(_) => reply.code = Some("Pruned"),
             HubError::Store(Retired)
             | HubError::Catalog(
                 CatalogError::RepositoryNotFound(_) | CatalogError::Store(Retired),

@@ -33,7 +33,7 @@ async fn is_listed(model: &Repository, commit: &str) -> Result<bool> {
 async fn ensure_pruned(model: &Repository, commit: &str) -> Result<()> {
     ensure!(is_listed(model, commit).await?, "{} hides it", model.id());
     let refusal = model.resolve(commit, PATH).await.err().context("it is served")?;
-    ensure!((refusal.status(), refusal.code()) == (Some(410), Some("Pruned")), "{refusal}");
+    ensure!((refusal.status(), refusal.code()) == (Some(404), Some("Pruned")), "{refusal}");
     let refusal = model.create_tag("v1", commit).await.err().context("it was tagged")?;
     ensure!(refusal.status() == Some(409) && refusal.to_string().contains(PATH), "{refusal}");
     Ok(())
@@ -95,7 +95,7 @@ from huggingface_hub import snapshot_download
 try:
     snapshot_download("ada/model", revision=arguments["commit"])
 except Exception as error:
-    assert "410" in f"{error} {error.__cause__}", repr(error)
+    assert "404" in f"{error} {error.__cause__}", repr(error)
 else:
     raise AssertionError("it succeeded")
 "#;
