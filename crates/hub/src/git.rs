@@ -23,7 +23,17 @@ impl Hub {
         name: &RepositoryName,
         service: Service,
     ) -> Result<Repository> {
-        let repository = self.open_switched(caller, name, access(service)).await?;
+        self.open_history(caller, name, access(service)).await
+    }
+
+    /// Admits a request that needs git's objects, and so a switched repository that is no bucket's.
+    pub(crate) async fn open_history(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        access: Access,
+    ) -> Result<Repository> {
+        let repository = self.open_switched(caller, name, access).await?;
         if hold(|| self.catalog.has_keys(name, repository.id)).await? {
             return Err(CatalogError::OnlyKeys.into());
         }

@@ -8,7 +8,6 @@ use tessera_catalog::{
     Commit, CommitId, Error as CatalogError, Head, HistoryCursor, RefName, Repository,
     RepositoryName, Snapshot, TagMessage,
 };
-use tessera_metadata::FormatLevel;
 
 use crate::commit::{MAX_MESSAGE_BYTES, too_large};
 use crate::upstream::{Reads, Side, Write};
@@ -130,16 +129,7 @@ impl Hub {
         if message.len() > MAX_MESSAGE_BYTES {
             return Err(too_large("a commit's message", "128 KiB", "put the rest in a file"));
         }
-        let repository = self.open_switched(caller, name, Access::Write).await?;
-        if hold(|| self.catalog.has_keys(name, repository.id)).await? {
-            return Err(CatalogError::OnlyKeys.into());
-        }
-        // Outside `hold`, which would keep the client waiting for the upgrade.
-        self.store
-            .metadata()
-            .require_format(FormatLevel::FIVE)
-            .await
-            .map_err(CatalogError::from)?;
+        let repository = self.open_history(caller, name, Access::Write).await?;
         let new = (branch.strip_prefix("refs/heads/").unwrap_or(branch), CommitId::random());
         hold(|| self.catalog.squash(&repository, new, message, caller.name())).await
     }
