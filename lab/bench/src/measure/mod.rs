@@ -23,6 +23,7 @@ mod first_pull;
 mod first_status;
 mod fleet;
 mod fragmentation;
+mod git;
 mod growing_history;
 mod huge_file;
 mod large_file;
@@ -126,6 +127,8 @@ enum Benchmark {
     Fleet(fleet::Args),
     /// Cold reads of the last checkpoint of a long chain, against those of the first.
     Fragmentation(fragmentation::Args),
+    /// Clone, fetch and push, against `git http-backend`.
+    Git(git::Args),
     /// What the legacy hub sends for a history in which each commit adds a folder.
     GrowingHistory(growing_history::Args),
     /// A file of 100 GB: pulled, copied by a worker that is killed on the way, and pulled again.
@@ -222,6 +225,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::FirstStatus(args) => first_status::run(args)?,
         Benchmark::Fleet(args) => fleet::run(args).await?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
+        Benchmark::Git(args) => git::run(args).await?,
         Benchmark::GrowingHistory(args) => growing_history::run(args).await?,
         Benchmark::HugeFile(args) => huge_file::run(args).await?,
         Benchmark::LargeFile(args) => large_file::run(args).await?,
