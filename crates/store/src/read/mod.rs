@@ -26,6 +26,7 @@ mod prefetch;
 mod readahead_limit;
 pub(crate) mod reader;
 mod samples;
+mod together;
 pub(crate) mod whole;
 
 use std::collections::VecDeque;

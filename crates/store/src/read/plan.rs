@@ -14,7 +14,7 @@ use crate::{Error, Manifest, Result, Store};
 /// Ordinary chunks make this many pieces of 64 MiB. But a client may cut its file into single bytes.
 pub(super) const MAX_PIECES: usize = 1024;
 /// A plan holds the whole table of each of its packs, which may take half a megabyte.
-const MAX_PACKS: usize = 32;
+pub(super) const MAX_PACKS: usize = 32;
 
 /// Some or all of one chunk.
 pub(crate) struct Piece {

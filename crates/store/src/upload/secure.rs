@@ -56,10 +56,14 @@ impl Secured {
 
     /// Makes the transaction that writes its root require its pins and drop its own, which is returned.
     pub(crate) fn consume_pins_in(&self, transaction: &mut Transaction) -> Option<Key<Pin>> {
+        self.require_pins_in(transaction);
+        self.own_pin.clone().inspect(|pin| transaction.delete(pin))
+    }
+
+    pub(crate) fn require_pins_in(&self, transaction: &mut Transaction) {
         if !fault::planted("BUG_COMMIT_UNFENCED") {
             self.pins.iter().for_each(|(pin, version)| transaction.require(pin, Some(*version)));
         }
-        self.own_pin.clone().inspect(|pin| transaction.delete(pin))
     }
 
     pub(crate) fn pin_keys(&self) -> Vec<Key<Pin>> {

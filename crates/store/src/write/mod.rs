@@ -18,6 +18,7 @@ mod cut;
 mod finder;
 mod import_digest;
 mod inherited_chunks;
+mod inline_files;
 mod inspector;
 mod known;
 mod memory;
