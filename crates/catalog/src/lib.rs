@@ -69,7 +69,8 @@ pub use corrupt_partials::CorruptPartial;
 pub use downloaded::Download;
 pub use error::{Error, Result};
 pub use git::{
-    GitKind, GitObject, GitReader, GitRef, GitRefMove, GitWriter, PushedCommit, check_git_path,
+    Amended, GitKind, GitObject, GitReader, GitRef, GitRefMove, GitWriter, PushedCommit,
+    check_git_path,
 };
 pub use history::{Commit, HistoryCursor, Merge, Run};
 pub use id::{BlobId, CommitId, GitId, lfs_pointer};

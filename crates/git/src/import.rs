@@ -6,9 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::stream;
 use tessera_catalog::{CommitId, File, GitId, GitKind, GitObject, GitWriter, Tree};
-use tessera_store::{DeclaredFile, Origin, WriteOptions};
 
 use crate::parse::{links, parse_tree};
 use crate::{Error, Objects, Pack, Result};
@@ -271,12 +269,6 @@ impl Objects<'_> {
     /// Gives an inline file from another server its root, unless it has been purged.
     pub async fn import_inline(&self, content: Bytes) -> Result<File, tessera_store::Error> {
         let file = File::inline(&content);
-        let options = WriteOptions { like: Vec::new(), origin: Origin::Import, inline: true };
-        let claim = DeclaredFile { size: file.size, sha256: Some(file.sha256) };
-        let body = stream::iter([Ok::<_, Error>(content)]);
-        match self.store.write(self.repository, claim, options, body).await {
-            Ok(_) | Err(tessera_store::Error::Purged { .. }) => Ok(file),
-            Err(error) => Err(error),
-        }
+        self.store.import_inline(self.repository, vec![content]).await.map(|()| file)
     }
 }

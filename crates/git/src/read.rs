@@ -4,16 +4,14 @@
 
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
-use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{File, GitId, GitKind, GitObject, lfs_pointer};
+use bytes::Bytes;
+use tessera_catalog::{GitId, GitKind, GitObject, lfs_pointer};
 use tessera_runtime::{ErrorKind, patiently};
 use tessera_store::{Blocked, Error as StoreError, Root};
 
 use crate::{Error, Objects, Result};
 
 const ROOTS_AT_ONCE: usize = 200;
-const FILES_AT_ONCE: usize = 32;
 /// A pack that has begun cannot be sent again.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(120);
 
@@ -37,49 +35,58 @@ impl Objects<'_> {
         &self,
         objects: Vec<(GitId, GitObject)>,
     ) -> Result<Vec<Option<(GitKind, Bytes)>>> {
-        let inline = |object: &GitObject| match object {
-            GitObject::File(File { lfs: false, sha256, .. }) => Some(*sha256),
-            _ => None,
-        };
+        let (metadata, repository) = (self.store.metadata(), self.repository);
+        let block = |sha256| Blocked::key(repository.partition(), &sha256);
         let may_pass = |error: &StoreError| error.kind() == ErrorKind::Retry;
-        let (files, mut roots) =
-            (Vec::from_iter(objects.iter().filter_map(|it| inline(&it.1))), Vec::new());
-        for some in files.chunks(ROOTS_AT_ONCE) {
-            let (repository, partition) = (self.repository, self.repository.partition());
-            let keys = Vec::from_iter(
-                some.iter().map(|it| (Root::key(repository, it), Blocked::key(partition, it))),
-            );
-            let read = || async { Ok(self.store.metadata().get_together(&keys).await?) };
-            let found = patiently(LONGEST_OUTAGE, may_pass, read).await?;
-            roots.extend(found.into_iter().map(|(root, block)| root.filter(|_| block.is_none())));
-        }
-        let mut roots = roots.into_iter();
-        let reads = objects.into_iter().map(|(id, object)| {
-            let root = inline(&object).and_then(|_| roots.next().flatten());
-            async move {
-                let (kind, bytes) = match (object, root) {
-                    (GitObject::Exact(kind, bytes), _) => (kind, bytes),
-                    (GitObject::File(file), _) if file.lfs => {
-                        (GitKind::Blob, lfs_pointer(file.sha256, file.size).into())
-                    }
-                    (GitObject::File(_), None) => return Ok(None),
-                    (GitObject::File(_), Some(root)) => {
-                        let read = || {
-                            self.store
-                                .read(&root.value, 0..root.value.size)
-                                .try_collect::<BytesMut>()
-                        };
-                        (GitKind::Blob, patiently(LONGEST_OUTAGE, may_pass, read).await?.freeze())
-                    }
-                };
-                if GitId::of(kind, &bytes) == id {
-                    Ok(Some((kind, bytes)))
-                } else {
-                    Err(Error::Damaged(id))
-                }
-            }
+        let keys = objects.iter().map(|(_, object)| {
+            let (file, whole) = match object {
+                GitObject::File(file) if !file.lfs => (Some(*file), None),
+                GitObject::Amended(it, _) => (it.source, Some(it.whole)),
+                _ => (None, None),
+            };
+            let of_file = file.map(|it| (Root::key(repository, &it.sha256), block(it.sha256)));
+            (of_file, whole.map(|it| block(it.sha256)))
         });
-        stream::iter(Vec::from_iter(reads)).buffered(FILES_AT_ONCE).boxed().try_collect().await
+        let keys = Vec::from_iter(keys);
+        let is_needed = |it: &(Option<_>, Option<_>)| it.0.is_some() || it.1.is_some();
+        let (needed, mut found) =
+            (Vec::from_iter(keys.iter().filter(|it| is_needed(it))), Vec::new());
+        for some in needed.chunks(ROOTS_AT_ONCE) {
+            let read = || async { Ok(metadata.get_together(some.to_vec()).await?) };
+            found.extend(patiently(LONGEST_OUTAGE, may_pass, read).await?);
+        }
+        let (mut found, mut roots) = (found.into_iter(), Vec::new());
+        // For each object that is not withheld, whether it has one of `roots`.
+        let has_roots = Vec::from_iter(keys.iter().map(|keys| {
+            match is_needed(keys).then(|| found.next()).flatten().unwrap_or_default() {
+                (None, None | Some(None)) => Some(false),
+                (Some((Some(root), None)), None | Some(None)) => {
+                    roots.push(root.value);
+                    Some(true)
+                }
+                _ => None,
+            }
+        }));
+        let read = || self.store.read_together(&roots);
+        let mut contents = patiently(LONGEST_OUTAGE, may_pass, read).await?.into_iter();
+        let bytes_of = |((id, object), has_root): ((GitId, GitObject), Option<bool>)| {
+            let Some(has_root) = has_root else { return Ok(None) };
+            let content = has_root.then(|| contents.next()).flatten().unwrap_or_default();
+            let (kind, bytes) = match object {
+                GitObject::Exact(kind, bytes) => (kind, bytes),
+                GitObject::File(file) if file.lfs => {
+                    (GitKind::Blob, lfs_pointer(file.sha256, file.size).into())
+                }
+                GitObject::File(_) => (GitKind::Blob, content),
+                GitObject::Amended(it, rules) => (GitKind::Blob, it.text(&content, &rules)),
+            };
+            if GitId::of(kind, &bytes) == id {
+                Ok(Some((kind, bytes)))
+            } else {
+                Err(Error::Damaged(id))
+            }
+        };
+        objects.into_iter().zip(has_roots).map(bytes_of).collect()
     }
 }
 

@@ -3,13 +3,19 @@
 //! The API takes a large file at any path. Without a rule for it, git would check out its pointer. And an
 //! inline file that a rule matches would look changed in every clone. So each file that the user's own rules
 //! get wrong has one of ours, between two marks at the end.
+//!
+//! Only our rules are stored with the blob. The user's lines stay in their file, where a purge or a block reaches them.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use gix_glob::Pattern;
 use gix_glob::pattern::Case;
 use gix_glob::wildmatch::Mode;
 use gix_object::bstr::ByteSlice;
+use serde::{Deserialize, Serialize};
+
+use crate::File;
 
 pub(super) const NAME: &str = ".gitattributes";
 const BEGIN: &[u8] = b"# Begin: rules for files that were committed without git";
@@ -18,6 +24,36 @@ const LARGE: &str = " filter=lfs diff=lfs merge=lfs -text";
 const INLINE: &str = " !filter !diff !merge";
 /// Git tries every rule on every file, and every commit hashes them all.
 const MOST_ADDED_BYTES: usize = 256 << 10;
+
+/// A `.gitattributes` that differs from the catalog's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amended {
+    /// What it would be as a file. It has no root, but it can be blocked.
+    pub whole: File,
+    /// The user's file, if there is one.
+    pub source: Option<File>,
+}
+
+impl Amended {
+    /// Its bytes, from those of its source and the added rules.
+    pub fn text(&self, source: &[u8], rules: &[u8]) -> Bytes {
+        let mut text = Attributes::parse(source).own;
+        // The user's last line may have been given an end.
+        text.extend((text.len() + rules.len() < self.whole.size as usize).then_some(b'\n'));
+        [&text, rules].concat().into()
+    }
+}
+
+/// The rules that were added to the text of an [`Amended`].
+pub(super) fn rules_in(text: &Bytes) -> Bytes {
+    let is_ours = |line: &&[u8]| line.trim() == BEGIN;
+    text.slice(
+        text.lines_with_terminator()
+            .take_while(|it| !is_ours(it))
+            .map(<[u8]>::len)
+            .sum::<usize>()..,
+    )
+}
 
 /// The text of a `.gitattributes`.
 #[derive(Clone, Default, PartialEq, Eq)]

@@ -20,6 +20,12 @@ impl Catalog {
             present.insert(id);
             let is_sound = match record.value {
                 Stored::File(file) => file.blob.0 == id.0,
+                Stored::Amended(amended, cut) => {
+                    match cut.join(&mut Held::new(&self.metadata, repository), None).await {
+                        Err(Error::BrokenHistory) => false,
+                        rules => rules.map(|_| amended.whole.blob.0 == id.0)?,
+                    }
+                }
                 Stored::Exact(kind, cut) => {
                     match cut.join(&mut Held::new(&self.metadata, repository), None).await {
                         Err(Error::BrokenHistory) => false,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction};
 use tessera_store::{RepositoryId, Unrooted};
 
-use super::attributes::{self, Attributes};
+use super::attributes::{self, Amended, Attributes, rules_in};
 use super::folders::{Folders, NewTree, check_git_path};
 use super::pieces::{Cut, Piece};
 use super::recent::{Recent, Tip};
@@ -110,32 +110,38 @@ impl Catalog {
             }
         }
         let entry = folders.in_root(attributes::NAME)?;
-        if let Some((before, text)) =
+        if let Some((before, mut after)) =
             self.attributes(repository, entry, (edit, files), inline).await?
         {
-            let id = GitId::of(GitKind::Blob, &text);
+            let id = GitId::of(GitKind::Blob, &after.bytes);
             let put = edit.changes().find(|it| it.0 == attributes::NAME).map(|it| it.1);
             let has_it = put.map_or(entry.map(|it| it.1), |it| Some(GitId(it?.blob.0))) == Some(id);
-            let has_pieces = !has_it || before.has_pieces && before.bytes == text;
+            after.has_pieces = !has_it || put.is_none() && before.has_pieces;
             if !has_it {
-                folders.set(attributes::NAME, (!text.is_empty()).then_some(id));
+                folders.set(attributes::NAME, (!after.bytes.is_empty()).then_some(id));
             }
-            if !text.is_empty() {
+            if !after.bytes.is_empty() {
                 if !has_it {
-                    writer.put_after(id, (GitKind::Blob, text.clone()), &before).await?;
+                    let amended =
+                        Amended { whole: File::inline(&after.bytes), source: after.source };
+                    let stored = before.has_pieces.then(|| rules_in(&before.bytes));
+                    let rules = (GitKind::Blob, rules_in(&after.bytes));
+                    writer
+                        .put_after(id, rules, stored, |cut| Stored::Amended(amended, cut))
+                        .await?;
                 }
-                recent.push((GitKind::Blob, id, Recent { bytes: text, has_pieces }));
+                recent.push((GitKind::Blob, id, after));
             }
         }
         let trees = folders.finish()?;
         for NewTree { id, bytes, before } in &trees {
-            writer.put_after(*id, (GitKind::Tree, bytes.clone()), before).await?;
+            let stored = before.has_pieces.then(|| before.bytes.clone());
+            let record = |cut| Stored::Exact(GitKind::Tree, cut);
+            writer.put_after(*id, (GitKind::Tree, bytes.clone()), stored, record).await?;
         }
         let tree = trees.last().expect("the root is always among them").id;
         let trees = trees.into_iter().rev();
-        recent.extend(
-            trees.map(|it| (GitKind::Tree, it.id, Recent { bytes: it.bytes, has_pieces: true })),
-        );
+        recent.extend(trees.map(|it| (GitKind::Tree, it.id, Recent::tree(it.bytes))));
         Ok(GitDraft { tree, rest: writer.batch, recent })
     }
 
@@ -146,13 +152,15 @@ impl Catalog {
         entry: Option<(EntryKind, GitId)>,
         (edit, files): (&Edit, &Tree<'_>),
         inline: &Unrooted,
-    ) -> Result<Option<(Recent, Bytes)>> {
+    ) -> Result<Option<(Recent, Recent)>> {
         let before = match entry {
             Some((EntryKind::Blob, id)) => self.recent_attributes(repository, id).await?,
             Some(_) => None,
             None => Some(Recent::default()),
         };
         let put = edit.changes().find(|it| it.0 == attributes::NAME).map(|it| it.1);
+        // With a purged file go the rules that were added to it.
+        let is_lost = before.is_none();
         let Some(before) = before.or(put.map(|_| Recent::default())) else { return Ok(None) };
         let old = Attributes::parse(&before.bytes);
         let mut new = old.clone();
@@ -166,13 +174,15 @@ impl Catalog {
         }
         edit.emptied().for_each(|prefix| new.forget_folder(prefix));
         edit.changes().for_each(|(path, file)| new.note(path, file.map(|it| it.lfs)));
-        if new.own != old.own {
+        if is_lost || new.own != old.own {
             for (path, file) in files.files("", "", RECHECKED_FILES).await? {
                 new.note(&path, Some(file.lfs));
             }
         }
-        let text = if new == old { before.bytes.clone() } else { new.text().into() };
-        Ok(Some((before, text)))
+        let is_same = put.is_none() && new == old;
+        let bytes = if is_same { before.bytes.clone() } else { new.text().into() };
+        let after = Recent { bytes, has_pieces: false, source: put.unwrap_or(before.source) };
+        Ok(Some((before, after)))
     }
 }
 
@@ -230,7 +240,11 @@ impl Tip {
     /// That of a branch which has moved to `commit`. That has objects if it has a `draft`.
     pub(crate) fn after(commit: CommitId, draft: Option<&GitDraft>) -> Self {
         let objects = draft.into_iter().flat_map(|it| &it.recent);
-        Self::new(commit, draft.map(|it| it.tree), objects.map(|it| (it.0, it.2.bytes.clone())))
+        Self::new(
+            commit,
+            draft.map(|it| it.tree),
+            objects.map(|it| (it.0, it.2.bytes.clone(), it.2.source)),
+        )
     }
 }
 
@@ -250,24 +264,25 @@ fn put_whole(
 
 #[tessera_runtime::boxed]
 impl super::GitWriter<'_> {
-    /// Adds the next version of an object. It reads nothing, and leaves out the pieces of the one `before`.
+    /// Adds the next version of an object. It reads nothing, and leaves out the pieces of the bytes `before`.
     async fn put_after(
         &mut self,
         id: GitId,
         (kind, bytes): (GitKind, Bytes),
-        before: &Recent,
+        before: Option<Bytes>,
+        record: impl FnOnce(Cut) -> Stored + Send,
     ) -> Result<()> {
         let (cut, pieces) = Cut::of(kind, bytes);
         let mut stored = BTreeSet::new();
-        if before.has_pieces && !pieces.is_empty() {
-            stored.extend(Cut::of(kind, before.bytes.clone()).1.into_iter().map(|it| it.0));
+        if let Some(before) = before.filter(|_| !pieces.is_empty()) {
+            stored.extend(Cut::of(kind, before).1.into_iter().map(|it| it.0));
         }
         for (id, piece) in pieces.into_iter().filter(|it| !stored.contains(&it.0)) {
             self.batch.put(&Piece::key(self.repository, &id), &piece);
             self.catalog.memory.git.pieces.insert(id, piece.copy());
             self.make_room().await?;
         }
-        self.batch.put(&Stored::key(self.repository, id), &Stored::Exact(kind, cut));
+        self.batch.put(&Stored::key(self.repository, id), &record(cut));
         self.make_room().await
     }
 }

@@ -33,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{FormatLevel, Key, Record, Transaction};
 use tessera_store::RepositoryId;
 
+pub use self::attributes::Amended;
 pub(crate) use self::draft::{GitDraft, InGit, Receipt};
 pub use self::folders::check_git_path;
 use self::pieces::{Cut, Piece, PieceId};
@@ -63,12 +64,15 @@ pub enum GitObject {
     Exact(GitKind, Bytes),
     /// A blob: the content of an inline file, or the usual pointer to a large one.
     File(File),
+    /// A blob: a `.gitattributes` that only git has, and the rules that were added to it.
+    Amended(Amended, Bytes),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Stored {
     Exact(GitKind, Cut),
     File(File),
+    Amended(Amended, Cut),
 }
 
 impl Record for Stored {
@@ -79,7 +83,7 @@ impl Record for Stored {
 impl reader::Holdable for Stored {
     fn bytes(&self) -> usize {
         match self {
-            Self::Exact(_, cut) => cut.bytes(),
+            Self::Exact(_, cut) | Self::Amended(_, cut) => cut.bytes(),
             Self::File(_) => 0,
         }
     }
@@ -109,6 +113,11 @@ impl GitWriter<'_> {
                 let (cut, pieces) = Cut::of(kind, bytes);
                 self.put_pieces(pieces).await?;
                 Stored::Exact(kind, cut)
+            }
+            GitObject::Amended(amended, rules) => {
+                let (cut, pieces) = Cut::of(GitKind::Blob, rules);
+                self.put_pieces(pieces).await?;
+                Stored::Amended(amended, cut)
             }
         };
         self.batch.put(&Stored::key(self.repository, id), &stored);

@@ -147,6 +147,10 @@ impl GitReader {
                 kind,
                 cut.join(&mut self.pieces, self.cache.as_deref()).await?,
             )),
+            Some(Stored::Amended(amended, cut)) => Some(GitObject::Amended(
+                amended,
+                cut.join(&mut self.pieces, self.cache.as_deref()).await?,
+            )),
             Some(Stored::File(file)) => Some(GitObject::File(file)),
             None => None,
         })

@@ -16,7 +16,7 @@ use tessera_store::{RepositoryId, Root, Unrooted};
 
 use super::pieces::{Piece, PieceId};
 use super::reader::Holdable;
-use super::{GitKind, GitObject, pieces};
+use super::{Amended, GitKind, GitObject, pieces};
 use crate::{Catalog, CommitId, Error, File, GitId, Result};
 
 /// For each of the two caches.
@@ -31,6 +31,14 @@ pub(crate) struct Recent {
     pub(super) bytes: Bytes,
     /// Whether the table is known to have its pieces, so that a newer version need not store them.
     pub(super) has_pieces: bool,
+    /// For a `.gitattributes`, the file that has the user's lines.
+    pub(super) source: Option<File>,
+}
+
+impl Recent {
+    pub(super) fn tree(bytes: Bytes) -> Self {
+        Self { bytes, has_pieces: true, source: None }
+    }
 }
 
 /// What a node keeps.
@@ -74,7 +82,7 @@ pub(crate) struct Tip {
     pub(super) commit: CommitId,
     /// `None` if that commit has no objects.
     pub(super) tree: Option<GitId>,
-    objects: Vec<(GitKind, Bytes)>,
+    objects: Vec<(GitKind, Bytes, Option<File>)>,
 }
 
 impl Record for Tip {
@@ -91,10 +99,10 @@ impl Tip {
     pub(super) fn new(
         commit: CommitId,
         tree: Option<GitId>,
-        objects: impl Iterator<Item = (GitKind, Bytes)>,
+        objects: impl Iterator<Item = (GitKind, Bytes, Option<File>)>,
     ) -> Self {
         let mut room = TIP_BYTES;
-        let objects = objects.filter(|(_, bytes)| {
+        let objects = objects.filter(|(_, bytes, _)| {
             let fits = bytes.len() <= room.min(pieces::MOST_BYTES);
             room -= if fits { bytes.len() } else { 0 };
             fits
@@ -103,8 +111,8 @@ impl Tip {
     }
 
     pub(super) fn remember(&self, catalog: &Catalog, repository: RepositoryId) {
-        for (kind, bytes) in &self.objects {
-            let recent = Recent { bytes: bytes.clone(), has_pieces: false };
+        for (kind, bytes, source) in &self.objects {
+            let recent = Recent { bytes: bytes.clone(), has_pieces: false, source: *source };
             catalog.memory.git.objects.insert((repository, GitId::of(*kind, bytes)), recent);
         }
     }
@@ -139,7 +147,7 @@ impl Catalog {
             let Some(GitObject::Exact(GitKind::Tree, bytes)) = read.next().flatten() else {
                 return Err(Error::BrokenHistory);
             };
-            let tree = Recent { bytes, has_pieces: true };
+            let tree = Recent::tree(bytes);
             self.memory.git.objects.insert((repository, *id), tree.clone());
             Ok(tree)
         };
@@ -156,10 +164,19 @@ impl Catalog {
             return Ok(Some(cached));
         }
         let recent = match self.recent_objects(repository, &[id]).await?.pop().flatten() {
-            Some(GitObject::Exact(_, bytes)) => Some(Recent { bytes, has_pieces: true }),
+            Some(GitObject::Exact(..)) => None,
             Some(GitObject::File(file)) => {
                 let text = self.attributes_in(repository, file, &Unrooted::default()).await?;
-                text.map(|bytes| Recent { bytes, has_pieces: false })
+                text.map(|bytes| Recent { bytes, has_pieces: false, source: Some(file) })
+            }
+            Some(GitObject::Amended(it @ Amended { source, .. }, rules)) => {
+                let own = match source {
+                    Some(file) => {
+                        self.attributes_in(repository, file, &Unrooted::default()).await?
+                    }
+                    None => Some(Bytes::new()),
+                };
+                own.map(|own| Recent { bytes: it.text(&own, &rules), has_pieces: true, source })
             }
             None => return Err(Error::BrokenHistory),
         };

@@ -69,7 +69,9 @@ impl History {
                 }
                 GitObject::Exact(GitKind::Commit, _) => wanted.commits.push(id),
                 GitObject::Exact(GitKind::Tree, _) => wanted.trees.push(id),
-                GitObject::Exact(GitKind::Blob, _) | GitObject::File(_) => wanted.blobs.push(id),
+                GitObject::Exact(GitKind::Blob, _)
+                | GitObject::File(_)
+                | GitObject::Amended(..) => wanted.blobs.push(id),
             }
         }
         Ok(wanted)

@@ -195,5 +195,6 @@ pub(super) fn length_of(object: &GitObject) -> u64 {
         GitObject::Exact(_, bytes) => bytes.len() as u64,
         GitObject::File(file) if file.lfs => lfs_pointer(file.sha256, file.size).len() as u64,
         GitObject::File(file) => file.size,
+        GitObject::Amended(it, _) => it.whole.size,
     }
 }

@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use gix_object::TreeRef;
 use gix_object::bstr::ByteSlice;
-use tessera_catalog::{Edit, File, GitId, GitKind, GitObject, check_git_path, check_path};
+use tessera_catalog::{Amended, Edit, File, GitId, GitKind, GitObject, check_git_path, check_path};
 use tessera_runtime::charge;
 
 use super::Push;
 use crate::parse::{differing, file_of, parse_tree};
-use crate::{Error, Result};
+use crate::{Error, Objects, Result};
 
 /// The largest file that a commit may carry inline, by git or by the API.
 pub const MAX_INLINE_BYTES: usize = 10 << 20;
@@ -125,6 +125,17 @@ impl Push<'_> {
     async fn check_blob(&mut self, path: &str, id: GitId) -> Result<File> {
         if let Some(file) = self.blobs.get(&id) {
             return Ok(*file);
+        }
+        if path == ".gitattributes"
+            && let Some(GitObject::Amended(Amended { source: Some(file), .. }, _)) =
+                self.reader.get(id).await?
+        {
+            // As a file of its own, it would be out of the reach of a purge of the user's.
+            let Objects { store, repository, .. } = self.objects;
+            return match store.purged(repository, &[file.sha256]).await?[0] {
+                true => Err(Error::Purged(path.to_owned())),
+                false => Ok(file),
+            };
         }
         if !self.pack.has(id, GitKind::Blob)
             && let Some(GitObject::File(file)) = self.reader.get(id).await?

@@ -6,7 +6,7 @@ use tessera_catalog::{Commit, CommitId, GitId, GitKind, GitObject, PushedCommit,
 use tessera_runtime::{Timestamp, charge};
 
 use super::order::Node;
-use super::{Push, Target};
+use super::{MAX_INLINE_BYTES, Push, Target};
 use crate::parse::{Ancestry, links, message, person};
 use crate::{Error, Objects, Result};
 
@@ -141,7 +141,7 @@ impl Push<'_> {
         found.into_iter().flatten().next().ok_or(Error::Missing(id))
     }
 
-    /// An object that the pack has, or the table has as its exact bytes.
+    /// An object that the pack has, or the table has other than as a file.
     pub(super) async fn bytes(&mut self, id: GitId, kind: GitKind) -> Result<Bytes> {
         if self.pack.has(id, kind) {
             return self.pack.get(id, kind);
@@ -149,6 +149,9 @@ impl Push<'_> {
         match self.reader.get(id).await? {
             Some(GitObject::Exact(found, bytes)) if found == kind => {
                 self.pack.spend(bytes.len() as u64).map(|()| bytes)
+            }
+            Some(GitObject::Amended(..)) if kind == GitKind::Blob => {
+                Ok(self.objects.read_base(id, MAX_INLINE_BYTES).await?.1)
             }
             _ => Err(Error::Missing(id)),
         }

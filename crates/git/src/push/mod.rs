@@ -11,7 +11,6 @@ mod order;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{
     BlobId, Error as CatalogError, File, GitId, GitKind, GitObject, GitReader, GitRef, GitRefMove,
     PushedCommit, RefName, TreeId,
@@ -26,7 +25,6 @@ use crate::advertise::folders_of;
 use crate::{Error, Objects, Pack, Refs, Result};
 
 const FILES_AT_ONCE: usize = 1000;
-const WRITES_AT_ONCE: usize = 32;
 const WRITE_BYTES: u64 = 8 << 20;
 
 /// An update that its ref allows.
@@ -207,26 +205,28 @@ impl<'a> Push<'a> {
 
     async fn store_inline_files(&mut self) -> Result<()> {
         let (objects, mut charged_bytes) = (self.objects, 0);
-        let inline = Vec::from_iter(self.files.iter().map(|it| it.1).filter(|it| !it.lfs));
+        // A fetch reads the versions of a path one after another.
+        let mut inline = Vec::from_iter(self.files.iter().filter(|it| !it.1.lfs));
+        inline.sort_by_key(|it| &it.0);
+        let inline = Vec::from_iter(inline.into_iter().map(|it| it.1));
         for some in inline.chunks(FILES_AT_ONCE) {
             let hashes = Vec::from_iter(some.iter().map(|it| it.sha256));
             let roots = objects.store.roots(objects.repository, &hashes).await?;
             let lacking =
                 some.iter().zip(roots).filter_map(|(file, root)| root.is_none().then_some(*file));
-            let mut lacking = Vec::from_iter(lacking);
-            while !lacking.is_empty() {
+            let mut lacking = Vec::from_iter(lacking).into_iter().peekable();
+            while lacking.peek().is_some() {
                 let (mut contents, mut bytes) = (Vec::new(), 0);
-                while let Some(file) = lacking.pop_if(|_| bytes < WRITE_BYTES) {
+                while let Some(file) = lacking.next_if(|_| bytes < WRITE_BYTES) {
                     bytes += file.size;
                     charge(bytes.saturating_sub(charged_bytes) as usize).await;
                     charged_bytes = charged_bytes.max(bytes);
                     contents.push(self.bytes(GitId(file.blob.0), GitKind::Blob).await?);
                 }
-                let writes = stream::iter(contents)
-                    .map(|content| async move { objects.import_inline(content).await });
-                writes.buffer_unordered(WRITES_AT_ONCE).boxed().try_collect::<Vec<_>>().await?;
+                objects.store.import_inline(objects.repository, contents).await?;
             }
         }
-        Ok(())
+        // An attempt that failed may have made the roots that this one has found.
+        Ok(objects.store.exclude_clones().await?)
     }
 }

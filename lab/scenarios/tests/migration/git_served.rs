@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use lab_cluster::Node;
-use lab_driver::{Client, Edit, Protocol, Repository};
+use lab_driver::{Client, Content, Edit, Protocol, Repository};
 use lab_scenarios::{eventually, overtake};
 use reqwest::Method;
 use serde_json::json;
@@ -319,6 +319,48 @@ async fn git_neither_gives_nor_brings_back_what_is_blocked_purged_or_squashed() 
     ensure_refused(old.run("git push --force").await, &[NOTE, "purged"])?;
     ensure_refused(it.clone("").await?.push_note("secret", "").await, &["may not bring back"])?;
     ensure_file(&it.model, "main", NOTE, b"mended").await
+}
+
+#[tokio::test]
+async fn a_purge_or_a_block_reaches_attributes_that_have_gained_rules() -> Result<()> {
+    const PATH: &str = ".gitattributes";
+    const OWN: &[u8] = b"# The password is hunter2";
+    let mut it = Native::start().await?;
+    it.model.commit("main", &[Edit::Inline(PATH, OWN)]).await?;
+    it.model.push(Protocol::WholeFile, "main", "a.pt", weights(1)).await?;
+    // The rules outgrow a branch's tip and a record, so a node that restarts must put the text together.
+    let (large, long) = (Content::from(weights(1)).pointer().await, "long".repeat(50));
+    for round in 0..3 {
+        let paths = Vec::from_iter((0..20).map(|n| format!("{long}-{round}-{n}")));
+        let copies = Vec::from_iter(paths.iter().map(|path| Edit::Large(path, &large)));
+        it.model.commit("main", &copies).await?;
+        it.node.process.restart().await?;
+    }
+    let old = it.clone("").await?;
+    old.run(&format!("{IS_SOUND}; grep -q hunter2 {PATH}; grep -q a.pt {PATH}")).await?;
+    // Git may bring it back, and it stays the user's file.
+    old.run(&format!("git rm -q {PATH}; git commit -qm Out; git push -q")).await?;
+    old.run("git revert --no-edit HEAD; git push -q").await?;
+    ensure_file(&it.model, "main", PATH, OWN).await?;
+
+    for bytes in [OWN, &std::fs::read(old.path(PATH))?] {
+        let sha256 = Sha256::of(bytes).to_string();
+        it.node.operator.run(&["block", "add", &sha256]).await?;
+        ensure_refused(it.clone("--depth 1").await.map(drop), &[PATH, "purged or blocked"])?;
+        it.node.operator.run(&["block", "remove", &sha256]).await?;
+    }
+    it.model.purge(&Sha256::of(OWN).to_string()).await?;
+    it.model.push(Protocol::WholeFile, "main", "b.pt", weights(2)).await?;
+    ensure_refused(it.clone("--depth 1").await.map(drop), &[PATH, "purged or blocked"])?;
+
+    it.node.process.restart().await?;
+    it.model.commit("main", &[Edit::Delete(PATH)]).await?;
+    let new = it.clone("--depth 1").await?;
+    new.run(&format!("{IS_SOUND}; test -z \"$(grep hunter2 {PATH})\"")).await?;
+    ensure!(std::fs::read(new.path("a.pt"))? == weights(1), "the rules went with the file");
+    std::fs::copy(old.path(PATH), new.path(PATH))?;
+    ensure_refused(new.run("git commit -qam Again; git push").await, &["may not bring back"])?;
+    it.node.operator.run(&["check"]).await.map(drop)
 }
 
 #[tokio::test]
