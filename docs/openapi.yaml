@@ -1320,7 +1320,16 @@ components:
         bytes_per_second: { type: integer }
         seconds: { type: integer }
         obstacles: { type: array, items: { type: string }, description: What would block a bucket's switch. }
+        losses: { type: array, items: { $ref: "#/components/schemas/Loss" } }
         unseen: { type: array, items: { type: string }, description: What a legacy bucket may hold that its server does not show. }
+    Loss:
+      description: One kind of thing that a hub's users will lose, with the first 1,000 repositories that have it.
+      type: object
+      properties:
+        kind: { type: string }
+        consequence: { type: string }
+        repositories: { type: integer }
+        examples: { type: array, items: { type: string } }
     Start:
       description: A Selection, and whether to switch it or only to copy.
       type: object
@@ -1419,6 +1428,8 @@ components:
         unseen: { type: array, items: { type: string }, description: What a legacy bucket may hold that its server does not show. }
         basis: { $ref: "#/components/schemas/Basis" }
         owners_without_tokens: { type: array, items: { type: string } }
+        members_without_tokens: { type: array, items: { type: string }, description: Each is ORGANISATION/USER. }
+        members_unknown: { type: array, items: { type: string }, description: The organisations whose members the legacy hub does not list. }
         only_there: { $ref: "#/components/schemas/OnlyThere" }
     OnlyThere:
       description: What people have reached through a gateway, and only the legacy hub serves.

@@ -2,14 +2,15 @@
 //!
 //! Invariant (kept): an object is stored under the id that its bytes have, and only after all that it names.
 //! A new tree is first compared with that folder of the catalog's commit, which came by another route.
+//! Where the two agree on what the commit changes, that is enough.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tessera_catalog::{CommitId, File, GitId, GitKind, GitObject, GitWriter, Tree};
 
-use crate::parse::{links, parse_tree};
-use crate::{Error, Objects, Pack, Result};
+use crate::parse::{differing, links, parse_tree};
+use crate::{Differ, Error, Objects, Pack, Result};
 
 /// The deepest folder that git itself reads.
 const MOST_DEPTH: usize = 4096;
@@ -40,6 +41,7 @@ impl Objects<'_> {
             writer: catalog.git_writer(repository).await?,
             known: commits.into_iter().filter(|id| !new.contains(id)).collect(),
             pack,
+            differ: Differ::new(*self),
             differences,
         };
         let (tags, commits): (Vec<_>, Vec<_>) =
@@ -56,10 +58,20 @@ impl Objects<'_> {
 struct Import<'a> {
     objects: Objects<'a>,
     pack: Pack,
+    differ: Differ<'a>,
     writer: GitWriter<'a>,
     differences: Differences,
     /// Objects that are stored, or have been given to the writer.
     known: BTreeSet<GitId>,
+}
+
+/// What the catalog has of a commit.
+enum Ours<'a> {
+    /// A graft may hide a commit from the hub's log. Then there is nothing to compare it with.
+    Nothing,
+    /// Its files at the paths that it changes. They are as git has them.
+    Agreed(BTreeMap<String, File>),
+    Unchecked(Tree<'a>),
 }
 
 /// A step of the walk through a commit's new trees.
@@ -115,14 +127,19 @@ impl Import<'_> {
     /// Stores the trees and blobs that are new in a commit.
     async fn trees(&mut self, commit: CommitId, root: GitId, parent: Option<GitId>) -> Result<()> {
         let Objects { catalog, repository, .. } = self.objects;
-        // A graft may hide a commit from the hub's log. Then there is nothing to compare it with.
-        let ours = catalog.commit_by_id(repository, commit).await?;
-        let ours = ours.map(|commit| catalog.tree(repository, commit.tree));
-        let mut before = None;
+        let (mut before, mut agreed) = (None, None);
         if let Some(parent) = parent {
             let bytes = self.read(parent, GitKind::Commit).await?;
             before = Some(links(GitKind::Commit, parent, &bytes)?[0]);
+            agreed = self.differ.agreed(Some(&mut self.pack), [parent.into(), commit]).await?;
         }
+        let ours = match agreed {
+            Some(files) => Ours::Agreed(files),
+            None => match catalog.commit_by_id(repository, commit).await? {
+                Some(commit) => Ours::Unchecked(catalog.tree(repository, commit.tree)),
+                None => Ours::Nothing,
+            },
+        };
         let mut steps = vec![Step::Enter { id: root, prefix: String::new(), before }];
         while let Some(step) = steps.pop() {
             match step {
@@ -133,7 +150,7 @@ impl Import<'_> {
                 }
                 Step::Enter { id, prefix, before } => {
                     steps.push(Step::Store(id));
-                    steps.extend(self.folder(commit, ours.as_ref(), id, &prefix, before).await?);
+                    steps.extend(self.folder(commit, &ours, id, &prefix, before).await?);
                 }
                 Step::Store(id) => {
                     let bytes = self.pack.get(id, GitKind::Tree)?;
@@ -148,7 +165,7 @@ impl Import<'_> {
     async fn folder(
         &mut self,
         commit: CommitId,
-        ours: Option<&Tree<'_>>,
+        ours: &Ours<'_>,
         id: GitId,
         prefix: &str,
         before: Option<GitId>,
@@ -162,14 +179,16 @@ impl Import<'_> {
             None => Bytes::new(),
         };
         let (tree, before) = (parse_tree(&bytes)?, parse_tree(&before)?);
-        let before = BTreeMap::from_iter(before.entries.iter().map(|it| (it.filename, it)));
-        let mut listed = BTreeMap::new();
-        if let Some(ours) = ours {
+        let ((mut entries, mut before_entries), mut listed) =
+            (differing(&tree, &before), BTreeMap::new());
+        if let Ours::Unchecked(ours) = ours {
+            (entries, before_entries) = (&tree.entries, &before.entries);
             let entries = ours.list(prefix, false, "", usize::MAX).await?.into_iter();
             listed.extend(entries.map(|entry| (entry.sort_key(), entry.file)));
         }
+        let before = BTreeMap::from_iter(before_entries.iter().map(|it| (it.filename, it)));
         let (mut steps, mut not_sent) = (Vec::new(), Vec::new());
-        for entry in &tree.entries {
+        for entry in entries {
             let (id, mode) = (GitId::from(entry.oid), entry.mode);
             let path = format!("{prefix}{}", String::from_utf8_lossy(entry.filename));
             let old = before.get(entry.filename).copied();
@@ -180,12 +199,15 @@ impl Import<'_> {
                 steps.extend((before != Some(id)).then_some(Step::Enter { id, prefix, before }));
                 continue;
             }
-            let file = listed.remove(&path).flatten().filter(|file| file.blob.0 == id.0);
+            let file = match ours {
+                Ours::Agreed(files) => files.get(&path).copied(),
+                _ => listed.remove(&path).flatten().filter(|file| file.blob.0 == id.0),
+            };
             if mode.is_commit() {
                 continue;
             }
             // Not every hub lists links.
-            if file.is_none() && ours.is_some() && !mode.is_link() {
+            if file.is_none() && matches!(ours, Ours::Unchecked(_)) && !mode.is_link() {
                 self.differs(commit, &path)?;
             }
             if old == Some(entry) || self.known.contains(&id) {

@@ -6,12 +6,14 @@
 //! | `pack.rs` | Holds a pack, and finds its objects by the ids that their bytes have |
 //! | `plan.rs` | Which fetches bring what the table lacks |
 //! | `import.rs` | Checks a pack against the catalog's files, and stores it |
+//! | `differ.rs` | What a commit changes |
 //! | `read.rs`, `parse.rs` | Any object's exact bytes, and what they say |
 //! | `advertise.rs` | The refs as git is shown them |
 //! | `fetch/` | Serves clones and fetches |
 //! | `push/` | Checks and stores a push |
 
 mod advertise;
+mod differ;
 mod fetch;
 mod import;
 mod pack;
@@ -26,6 +28,7 @@ use tessera_runtime::ErrorKind;
 use tessera_store::{RepositoryId, Store};
 
 pub use advertise::{Refs, Service};
+pub use differ::{Change, Differ};
 pub use fetch::{Command, Reply, Sender};
 pub use import::Differences;
 pub use pack::{Pack, Spool};

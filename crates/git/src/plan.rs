@@ -40,14 +40,25 @@ impl Objects<'_> {
             let wants = BTreeSet::from_iter(some.iter().map(|((_, id), _)| *id));
             let ancestors = BTreeSet::from_iter(some.iter().flat_map(|(_, it)| it).copied());
             let haves = ancestors.difference(&wants).copied().collect();
-            fetches.push(Fetch { wants: Vec::from_iter(wants), haves });
+            fetches.push(Fetch { wants: Vec::from_iter(wants), haves, ..Fetch::default() });
         }
         let tagged = BTreeMap::from_iter(tags.iter().copied());
         for wants in lacking_tags.chunks(WANTS_IN_A_FETCH) {
             let haves = wants.iter().map(|tag| tagged[tag].into()).collect();
-            fetches.push(Fetch { wants: wants.to_vec(), haves });
+            fetches.push(Fetch { wants: wants.to_vec(), haves, ..Fetch::default() });
         }
         Ok(fetches)
+    }
+
+    /// One fetch of the commits and trees that `tips` lead to. It leaves out those of the `stored` commits that
+    /// have their objects.
+    pub async fn plan_trees(&self, tips: &[CommitId], stored: &[CommitId]) -> Result<Fetch> {
+        let ids = |ids: &[CommitId]| Vec::from_iter(ids.iter().map(|id| GitId::from(*id)));
+        let mut haves = ids(stored);
+        let lacking =
+            BTreeSet::from_iter(self.catalog.lacking_git_objects(self.repository, &haves).await?);
+        haves.retain(|id| !lacking.contains(id));
+        Ok(Fetch { wants: ids(tips), haves, needs_no_blobs: true })
     }
 
     /// The commits without objects that no ref stands at, and that no other commit follows.

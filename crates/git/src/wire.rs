@@ -98,6 +98,8 @@ pub struct Fetch {
     pub wants: Vec<GitId>,
     /// But nothing that these commits lead to.
     pub haves: Vec<GitId>,
+    /// Whether blobs may be left out. Only protocol 2 is asked for that, and a server may refuse it.
+    pub needs_no_blobs: bool,
 }
 
 impl Fetch {
@@ -120,6 +122,7 @@ impl Fetch {
             }
             Protocol::Two => {
                 wants.extend(["ofs-delta", "no-progress"].map(String::from));
+                wants.extend(self.needs_no_blobs.then(|| "filter blob:none".into()));
                 [&b"0012command=fetch\n0001"[..], &lines(&wants), &lines(&rest), b"0000"].concat()
             }
         }

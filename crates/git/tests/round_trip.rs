@@ -127,7 +127,7 @@ impl World {
 
     async fn pack(&self, protocol: Protocol, wants: &[&str], haves: &[&str]) -> (Pack, Vec<GitId>) {
         let ids = |names: &[&str]| Vec::from_iter(names.iter().map(|name| self.id(name)));
-        let fetch = Fetch { wants: ids(wants), haves: ids(haves) };
+        let fetch = Fetch { wants: ids(wants), haves: ids(haves), ..Fetch::default() };
         let version = if protocol == Protocol::Two { 2 } else { 0 };
         let script = format!("GIT_PROTOCOL=version={version} git upload-pack --stateless-rpc .");
         let reply = run(self.source.path(), &script, &fetch.request(protocol));

@@ -3,9 +3,11 @@
 //! [`LegacyHub`] lists everything that migration may rely on, and [`HttpHub`] speaks it. A
 //! simulation supplies another. Nothing here knows about authority or the chunk store.
 
+mod changes;
 mod files;
 mod http;
 mod marker;
+mod members;
 mod model;
 pub mod pacing;
 mod trial;
@@ -27,6 +29,7 @@ pub use tessera_hub::upstream::{Absent, Error, Refusal};
 
 /// The result of a call to the legacy hub.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
+pub use changes::confirm_changes;
 pub use files::{
     Files, LARGE_TREE_FILES, Listing, ListingCrossCheck, confirm_files, list_files, second_opinion,
 };
@@ -35,6 +38,7 @@ pub use http::{
     revision_fits_a_url,
 };
 pub use marker::{is_marker, new_marker};
+pub use members::members_without;
 pub use model::{
     Change, Commit, Content, Credential, Cursor, Entry, File, Folder, Identity, Listed, NewCommit,
     OtherRefs, Page, Probe, Repository, Resolved, Role, StoredObject, Write,
@@ -96,6 +100,11 @@ pub trait LegacyHub: Send + Sync + 'static {
 
     /// One page of the names of all spaces, or `None` if the hub has no route that lists them.
     async fn spaces(&self, cursor: Option<Cursor>) -> Result<Option<Page<String>>>;
+
+    /// One page of the names of an organisation's members. Not every hub has that route.
+    async fn members(&self, _organisation: &str, _cursor: Option<Cursor>) -> Result<Page<String>> {
+        Ok(Page::default())
+    }
 
     /// Which incarnation has this name now.
     async fn repository(&self, repository: &RepositoryName) -> Result<Repository>;

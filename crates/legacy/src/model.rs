@@ -64,7 +64,7 @@ pub struct Probe {
 pub struct Cursor(pub String);
 
 /// Part of a listing. It may be short, or even empty, without being the last.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Page<T> {
     /// This page's items.
     pub items: Vec<T>,

@@ -27,7 +27,7 @@ mod waiver;
 pub use error::{Error, Result};
 pub use obstacle::{Extent, Obstacle, Waivable};
 pub use orders::{Control, Goal, Goals, HOME, Orders, Selection};
-pub use plan::{Plan, Sampled};
+pub use plan::{Loss, Plan, Sampled};
 pub use priority_sample::PrioritySample;
 pub use rates::Rates;
 pub use seal::{Seal, Seals, is_legacy, is_sealed, is_switched};

@@ -5,6 +5,7 @@
 //! files are identical, so the real saving is usually greater.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ const WINDOW_BYTES: u64 = 2 << 20;
 /// How far content may have moved between two versions and still be seen.
 const SLACK_BYTES: u64 = 1 << 20;
 const WINDOWS_AT_ONCE: usize = 16;
+const EXAMPLES: usize = 1000;
 
 /// What migrating some repositories would come to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -49,6 +51,22 @@ pub struct Plan {
     /// What a bucket may hold that its server does not show.
     #[serde(default)]
     pub unseen: Vec<String>,
+    /// What a hub's users have there, and will not have here.
+    #[serde(default)]
+    pub losses: Vec<Loss>,
+}
+
+/// One kind of thing that users will lose.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loss {
+    /// `pages`, or the reason that must be waived.
+    pub kind: String,
+    /// What becomes of it.
+    pub consequence: String,
+    /// How many repositories have it.
+    pub repositories: u64,
+    /// The first of them.
+    pub examples: Vec<String>,
 }
 
 /// A file of a sample, named as its legacy store needs.
@@ -62,6 +80,18 @@ pub struct Sampled<T> {
 }
 
 impl Plan {
+    /// Counts a repository among those that will lose something.
+    pub fn note_loss(&mut self, (kind, consequence): (&str, &str), repository: &dyn Display) {
+        let at = self.losses.iter().position(|it| it.kind == kind).unwrap_or_else(|| {
+            let (kind, consequence) = (kind.to_owned(), consequence.to_owned());
+            self.losses.push(Loss { kind, consequence, repositories: 0, examples: Vec::new() });
+            self.losses.len() - 1
+        });
+        let loss = &mut self.losses[at];
+        loss.repositories += 1;
+        loss.examples.extend((loss.examples.len() < EXAMPLES).then(|| repository.to_string()));
+    }
+
     /// Fills in the saving and the duration. Each file comes with the bytes that it stands for, and
     /// the estate is `scale` times those. `fetch` reads as much of a range as the file has.
     pub async fn estimate<T, E, F: Future<Output = Result<Vec<Bytes>, E>>>(

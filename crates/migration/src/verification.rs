@@ -88,6 +88,12 @@ pub struct Verification {
     pub waived: Vec<Finding>,
     /// Accounts for which no token is known. Once the hub is off, they will need new ones.
     pub owners_without_tokens: Vec<String>,
+    /// The first of the organisations' members for whom none is known, as `ORGANISATION/USER`.
+    #[serde(default)]
+    pub members_without_tokens: Vec<String>,
+    /// The first of the organisations whose members the hub does not list.
+    #[serde(default)]
+    pub members_unknown: Vec<String>,
     /// What the verdict rests on.
     pub basis: CompletenessEvidence,
     /// What would stop working without the legacy store.

@@ -1,6 +1,6 @@
 //! Who is calling, and what they may see and write.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -63,6 +63,12 @@ impl Users {
         });
         let operator = (options.operator_token.clone(), Caller::Operator);
         Ok(Self(callers.chain([operator]).collect()))
+    }
+
+    pub(crate) fn members(&self, organisation: &str) -> BTreeSet<String> {
+        let members =
+            self.0.values().filter(|it| it.organisations().iter().any(|it| it == organisation));
+        members.filter_map(|it| it.name().ok().map(String::from)).collect()
     }
 
     /// An unknown token counts as none.

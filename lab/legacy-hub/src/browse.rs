@@ -23,6 +23,12 @@ pub(crate) fn whoami(call: &Call) -> Reply {
     json_reply(answer)
 }
 
+pub(crate) fn members(call: &Call, organisation: &str) -> Reply {
+    let names = call.hub.users.members(organisation);
+    let rest = names.range::<str, _>(after_cursor(call));
+    page(call, "cursor", rest.map(|name| (name.clone(), json!({ "user": name }))))
+}
+
 pub(crate) fn repositories(call: &Call, dataset: bool) -> Reply {
     let estate = call.hub.estate.read();
     let after = number(call, "cursor")?.unwrap_or(0) as u64;

@@ -15,7 +15,7 @@ pub(crate) struct Requests {
     by_route: Mutex<BTreeMap<String, u64>>,
     /// What has been sent of large files.
     pub(crate) sent_bytes: AtomicU64,
-    /// The bodies of its answers under `/api/`.
+    /// The bodies of its answers under `/api/`, and of git's packs.
     pub(crate) api_bytes: AtomicU64,
     /// When the requests that have arrived so far will all have been served.
     busy_until: Mutex<Option<Instant>>,

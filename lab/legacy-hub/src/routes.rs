@@ -77,6 +77,7 @@ pub(crate) async fn dispatch(hub: Arc<Hub>, request: Request) -> Reply {
     let named = |dataset, owner: &str, name: &str| Name { dataset, id: format!("{owner}/{name}") };
     match (method, &segments[..]) {
         ("GET", ["api", "whoami-v2"]) => browse::whoami(&call),
+        ("GET", ["api", "organizations", name, "members"]) => browse::members(&call, name),
         ("POST", ["api", "validate-yaml"]) => json_reply(json!({ "errors": [], "warnings": [] })),
         ("POST", ["api", "repos", "create"]) => write::create(call, parse(&body)?).await,
         ("DELETE", ["api", "repos", "delete"]) => write::delete(call, parse(&body)?).await,

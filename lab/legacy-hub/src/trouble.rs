@@ -74,7 +74,7 @@ pub(crate) async fn answer(State(hub): State<Arc<Hub>>, request: Request) -> Res
             tokio::time::sleep(delay).await;
         }
         let response = routes::dispatch(hub.clone(), request).await.into_response();
-        if path.starts_with("/api/") {
+        if path.starts_with("/api/") || path.ends_with("/git-upload-pack") {
             let bytes = axum::body::HttpBody::size_hint(response.body()).lower();
             hub.requests.api_bytes.fetch_add(bytes, std::sync::atomic::Ordering::Relaxed);
         }

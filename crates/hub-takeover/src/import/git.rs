@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use futures::TryStreamExt;
 use tessera_accounts::Access;
 use tessera_catalog::{CommitId, Error as CatalogError, RefName, Repository, RepositoryName};
-use tessera_git::{Differences, Error as GitError, Fetch, Objects, Spool};
+use tessera_git::{Differences, Error as GitError, Fetch, Objects, Pack, Spool};
 use tessera_migration::record_limits::PATH_BYTES;
 use tessera_runtime::ErrorKind;
 use tessera_store::RepositoryId;
@@ -156,6 +156,23 @@ impl RepositoryImporter {
             }
         }
         Ok(())
+    }
+
+    /// The commits and trees that `tips` lead to, and that the table lacks. `None` if git does not give them.
+    pub(super) async fn fetch_trees(
+        &self,
+        of: &Repository,
+        occasion: Occasion,
+        tips: &[CommitId],
+        stored: &[CommitId],
+    ) -> Result<Option<Pack>> {
+        let fetch = self.objects(of.id).plan_trees(tips, stored).await?;
+        let pack = async {
+            let true = self.legacy.speaks_git(&of.name).await? else { return Ok(None) };
+            Ok(Some(self.fetch(&of.name, occasion, &fetch).await?.finish().await?))
+        };
+        // What keeps it back is reported when the objects are imported.
+        Ok(pack.await.unwrap_or_else(|_: Error| None))
     }
 
     async fn fetch(&self, of: &RepositoryName, occasion: Occasion, fetch: &Fetch) -> Result<Spool> {

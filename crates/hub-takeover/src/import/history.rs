@@ -1,7 +1,7 @@
 //! Imports commits, oldest first, keeping their ids, dates, authors and ETags.
 //!
-//! `ancestry.rs` finds the commits and their parents, and `trees.rs` lists their files. The legacy
-//! hub cannot say what a commit changed, so each one's files are compared with its parent's.
+//! `ancestry.rs` finds the commits and their parents, and `trees.rs` lists their files. The hub's
+//! API cannot say what a commit changed, so each one's files are compared with its parent's.
 //!
 //! Invariant (kept): no commit that a worker stores takes effect after the switch.
 
@@ -86,21 +86,21 @@ impl Import<'_> {
             stored.has_no_commit = importer.metadata.scan(&commits, None, 1).await?.is_empty();
         }
         let edges = unseen.iter().map(|(commit, lineage)| (commit.id, lineage.parent)).collect();
-        let mut trees = Trees::new(importer, repository, &stored_before, edges);
+        let mut trees = Trees::new(importer, (repository, self.occasion), &stored_before, edges);
 
         let limit =
             if self.occasion == Occasion::Sealed { SEALED_BATCH_ITEMS } else { BATCH_ITEMS };
         let (mut batch, mut items, mut listed_files) = (Vec::new(), 0, 0);
         for (place, (mut commit, lineage)) in unseen.into_iter().enumerate() {
             let (before, after) = trees.next().await?;
-            let cuts = [cut_text(&mut commit, &lineage), long_path(commit.id, after)];
+            let cuts = [cut_text(&mut commit, &lineage), long_path(commit.id, &after)];
             require_waived(
                 &importer.waivers,
                 &repository.name,
                 cuts.into_iter().flatten().collect(),
             )
             .await?;
-            let changes = self.compare(&before, after);
+            let changes = self.compare(&before, &after);
             listed_files += after.len();
             items += 1 + changes.len();
             let reached_by = reached_by.get(place).map(|&name| name.clone());

@@ -65,6 +65,8 @@ use crate::{Error, Result};
 const REQUESTS_AT_ONCE: usize = 8;
 /// Up to this much is copied on the spot, since a job would cost more than it could save.
 const ON_THE_SPOT_BYTES: u64 = 16 << 20;
+/// With fewer commits, git's trees would spare too few listings.
+pub(crate) const LONG_HISTORY: usize = 16;
 const DATES_WITH_REFS: usize = 64;
 
 /// Why something is being imported, which decides what may be done about its files.

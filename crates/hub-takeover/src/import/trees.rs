@@ -1,9 +1,9 @@
 //! Lists the files of the commits that are being imported, with few requests and little waiting.
 //!
-//! Small trees are listed whole, several commits at a time. A large tree is listed after its
+//! Small trees are listed whole, several commits at a time. In a long history of a large tree, git says
+//! what each commit changes, and only the newest are listed. Failing that, a large tree is listed after its
 //! parent's, so that the folders which have not changed can be skipped. If that turns out to spare
-//! little, as in a flat tree or on a hub that is not git, large trees are listed like small ones
-//! for a while.
+//! little, as in a flat tree, large trees are listed like small ones for a while.
 //!
 //! A listing that came back short or stale would give a commit the wrong files after the switch. So
 //! every listing is confirmed before it is used (`confirm_files`).
@@ -14,10 +14,13 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use tessera_catalog::{CommitId, Head, Repository};
-use tessera_legacy::{Files, LARGE_TREE_FILES, Listing, confirm_files, list_files};
+use tessera_git::{Differ, Pack};
+use tessera_legacy::{
+    File, Files, LARGE_TREE_FILES, Listing, confirm_changes, confirm_files, list_files,
+};
 use tessera_runtime::fault;
 
-use super::{REQUESTS_AT_ONCE, RepositoryImporter};
+use super::{LONG_HISTORY, Occasion, REQUESTS_AT_ONCE, RepositoryImporter};
 use crate::Result;
 
 /// After this many large trees in a row in which little was skipped, skipping is given up.
@@ -36,7 +39,12 @@ pub(super) struct Trees<'a> {
     /// Whole listings of the first few in the queue.
     ahead: FuturesOrdered<BoxFuture<'a, Result<Files>>>,
     /// The commit that was returned last, and its files.
-    last: Option<(CommitId, Files)>,
+    last: Option<CommitId>,
+    files: BTreeMap<String, File>,
+    occasion: Occasion,
+    differ: Differ<'a>,
+    /// Git's trees of the queue, once they have been asked for.
+    pack: Option<Option<Pack>>,
     disappointments: usize,
 }
 
@@ -45,7 +53,7 @@ impl<'a> Trees<'a> {
     /// Each of `commits` comes with its parent, which is earlier in the list or is `stored`.
     pub(super) fn new(
         importer: &'a RepositoryImporter,
-        repository: &'a Repository,
+        (repository, occasion): (&'a Repository, Occasion),
         stored: &'a BTreeMap<CommitId, Head>,
         commits: VecDeque<(CommitId, Option<CommitId>)>,
     ) -> Self {
@@ -58,15 +66,27 @@ impl<'a> Trees<'a> {
             queue: commits,
             ahead,
             last: None,
+            files: BTreeMap::new(),
+            occasion,
+            differ: Differ::new(importer.objects(repository.id)),
+            pack: None,
             disappointments: 0,
         }
     }
 
-    /// The files of the next commit's parent, and its own.
-    pub(super) async fn next(&mut self) -> Result<(Files, &Files)> {
+    /// The files of the next commit's parent, and its own. Those that both have alike may be left out.
+    pub(super) async fn next(&mut self) -> Result<(Files, Files)> {
         let (importer, repository) = (self.importer, self.repository);
         let (commit, parent) = *self.queue.front().expect("a commit is left");
-        let before = self.files_of(parent).await?;
+        self.turn_to(parent).await?;
+        if self.ahead.is_empty()
+            && self.parents.contains(&commit)
+            && let Some(changed) = self.follow_git(commit).await?
+        {
+            self.queue.pop_front();
+            return Ok(changed);
+        }
+        let before = Vec::from_iter(std::mem::take(&mut self.files));
         if before.len() <= LARGE_TREE_FILES || self.disappointments >= MAX_DISAPPOINTMENTS {
             for &(commit, _) in self.queue.iter().take(REQUESTS_AT_ONCE).skip(self.ahead.len()) {
                 let is_newest = !self.parents.contains(&commit);
@@ -94,23 +114,66 @@ impl<'a> Trees<'a> {
             }
         };
         self.queue.pop_front();
-        Ok((before, &self.last.insert((commit, files)).1))
+        (self.last, self.files) = (Some(commit), files.iter().cloned().collect());
+        Ok((before, files))
     }
 
-    async fn files_of(&mut self, parent: Option<CommitId>) -> Result<Files> {
-        let Some(parent) = parent else { return Ok(Files::new()) };
-        let (last, files) = self.last.take().unzip();
-        let files = files.unwrap_or_default();
-        if last == Some(parent) {
-            return Ok(files);
-        }
+    /// Makes `files` those of `commit`.
+    async fn turn_to(&mut self, commit: Option<CommitId>) -> Result<()> {
         let (importer, repository) = (self.importer, self.repository);
-        let Some(head) = self.stored.get(&parent) else {
-            return Ok(list(importer, repository, parent, &files, false).await?.files);
+        let files = match commit.map(|id| (id, self.stored.get(&id))) {
+            _ if self.last == commit => return Ok(()),
+            None => Files::new(),
+            Some((_, Some(head))) => {
+                let files = importer
+                    .catalog
+                    .tree(repository.id, head.tree)
+                    .files("", "", usize::MAX)
+                    .await?;
+                files.into_iter().map(|(path, file)| (path, file.into())).collect()
+            }
+            Some((id, None)) if self.follow_git(id).await?.is_some() => return Ok(()),
+            Some((id, None)) => {
+                let similar = Vec::from_iter(std::mem::take(&mut self.files));
+                list(importer, repository, id, &similar, false).await?.files
+            }
         };
-        let tree = importer.catalog.tree(repository.id, head.tree);
-        let files = tree.files("", "", usize::MAX).await?.into_iter();
-        Ok(files.map(|(path, file)| (path, file.into())).collect())
+        (self.last, self.files) = (commit, files.into_iter().collect());
+        Ok(())
+    }
+
+    /// The same by git's word on what differs, if that can be had. Returns those files, as they were and are.
+    async fn follow_git(&mut self, commit: CommitId) -> Result<Option<(Files, Files)>> {
+        let (importer, of) = (self.importer, self.repository);
+        let Some(last) = self.last.filter(|_| self.files.len() > LARGE_TREE_FILES) else {
+            return Ok(None);
+        };
+        if self.pack.is_none()
+            && self.queue.len() >= LONG_HISTORY
+            && self.occasion != Occasion::Sealed
+        {
+            let newest = self.queue.iter().map(|it| it.0).filter(|id| !self.parents.contains(id));
+            let (newest, stored) =
+                (Vec::from_iter(newest), Vec::from_iter(self.stored.keys().copied()));
+            self.pack = Some(importer.fetch_trees(of, self.occasion, &newest, &stored).await?);
+        }
+        let Some(Some(pack)) = &mut self.pack else { return Ok(None) };
+        let Some(changes) = self.differ.changes(Some(pack), [last, commit]).await? else {
+            return Ok(None);
+        };
+        let files = &mut self.files;
+        let is_listed = |path: &str| files.contains_key(path);
+        let confirmed =
+            confirm_changes(&*importer.legacy, (&of.name, commit), changes, &is_listed).await?;
+        let Some(changes) = confirmed else { return Ok(None) };
+        let (mut before, mut after) = (Files::new(), Files::new());
+        for (path, file) in BTreeMap::from_iter(changes) {
+            before.extend(files.remove_entry(&path));
+            after.extend(file.map(|file| (path, file)));
+        }
+        files.extend(after.clone());
+        self.last = Some(commit);
+        Ok(Some((before, after)))
     }
 }
 

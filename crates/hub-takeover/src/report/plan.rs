@@ -1,5 +1,5 @@
-//! Estimates, before anything is copied, how much there is, what it will shrink to, and how long
-//! that will take. It writes nothing.
+//! Estimates, before anything is copied, how much there is, what it will shrink to, how long that will
+//! take, and what users will lose. It writes nothing.
 //!
 //! The files of every repository are listed, because a few may hold much of the estate, and nothing
 //! in the list of repositories shows which.
@@ -9,16 +9,19 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{Kind, RepositoryName};
-use tessera_legacy::{Absent, Listed, Object};
+use tessera_legacy::{self as legacy, Absent, Listed, Object, all_pages};
 use tessera_migration::{Plan, PrioritySample, Sampled, is_switched};
 
 use super::Reporter;
 use crate::import::{Strand, Wanted};
-use crate::{Result, Selection};
+use crate::switch::unsupported::{unservable, unsupported};
+use crate::{Obstacle, Reason, Result, Selection};
 
 /// If the files of more repositories than this cannot be listed, the hub is taken to be failing.
 const MAX_UNLISTED: u64 = 20;
 const REQUESTS_AT_ONCE: usize = 16;
+const PAGES: (&str, &str) =
+    ("pages", "its web pages and discussions end, and so does git over SSH");
 
 type Place = (RepositoryName, Object);
 type Candidate = Sampled<Place>;
@@ -43,28 +46,46 @@ impl Reporter {
     async fn list_estate(&self, selection: &Selection) -> Result<(Plan, Vec<(Candidate, f64)>)> {
         let started = self.orders.current().await?.started.is_some();
         // The names are read first, since a cursor may not last for as long as the rest takes.
-        let mut names = Vec::new();
+        let (mut plan, mut selected) = (Plan::default(), Vec::new());
         for kind in Kind::ALL {
             let mut all = self.lookups.list_all(kind, None);
             while let Some(listed) = all.try_next().await? {
-                let Listed::Repository(theirs) = listed else { continue };
-                names.extend(selection.covers(&theirs.name).then_some(theirs.name));
+                match listed {
+                    Listed::Repository(it) => {
+                        selected.extend(selection.covers(&it.name).then_some(it))
+                    }
+                    Listed::Misnamed(name) if selection.is_everything() => {
+                        plan.note_loss(loss(unservable(&name).reason), &name);
+                    }
+                    Listed::Misnamed(_) => {}
+                }
             }
         }
-        let listings = stream::iter(names).map(|name| async move {
+        if selection.is_everything() {
+            let page = |cursor| async {
+                Ok::<_, legacy::Error>(self.legacy.spaces(cursor).await?.unwrap_or_default())
+            };
+            let spaces: Vec<_> = all_pages(page).try_collect().await?;
+            spaces.iter().for_each(|name| plan.note_loss(loss(Reason::Space), name));
+        }
+        let listings = stream::iter(selected).map(|theirs| async move {
+            let name = theirs.name.clone();
             if started && is_switched(&self.catalog.lookup(&name).await?) {
                 return Ok(None);
             }
-            self.candidates_in(name).await.map(Some)
+            let (files, obstacles) =
+                (self.candidates_in(name.clone()).await?, self.obstacles_in(theirs).await?);
+            Ok(Some((name, files, obstacles)))
         });
         let mut listings = listings.buffered(REQUESTS_AT_ONCE).boxed();
-        let (mut plan, mut sample) = (Plan::default(), PrioritySample::default());
-        let mut failure = None;
+        let (mut sample, mut failure) = (PrioritySample::default(), None);
         while let Some(listing) = listings.next().await {
             let Some(listing) = listing.transpose() else { continue };
             plan.repositories += 1;
             match listing {
-                Ok(files) => {
+                Ok((name, files, obstacles)) => {
+                    let losses = obstacles.iter().map(|it| loss(it.reason));
+                    [PAGES].into_iter().chain(losses).for_each(|it| plan.note_loss(it, &name));
                     plan.sampled_repositories += 1;
                     for file in files {
                         plan.files += 1;
@@ -82,6 +103,19 @@ impl Reporter {
             Some(error) => Err(error),
             None => Ok((plan, sample.finish())),
         }
+    }
+
+    async fn obstacles_in(&self, mut theirs: legacy::Repository) -> Result<Vec<Obstacle>> {
+        let ask = async {
+            // A list that leaves out the commit leaves out the gate too.
+            if theirs.commit.is_none() {
+                theirs = self.legacy.repository(&theirs.name).await?;
+            }
+            Ok(unsupported(&theirs, &[], &self.legacy.other_refs(&theirs.name).await?))
+        };
+        ask.await.or_else(
+            |error: crate::Error| if error.is_overtaken() { Ok(Vec::new()) } else { Err(error) },
+        )
     }
 
     async fn candidates_in(&self, name: RepositoryName) -> Result<Vec<Candidate>> {
@@ -116,4 +150,8 @@ impl Reporter {
             pieces => Ok(pieces?),
         }
     }
+}
+
+fn loss(reason: Reason) -> (&'static str, &'static str) {
+    (reason.name(), reason.consequence())
 }

@@ -3,7 +3,7 @@
 //! Invariant (kept): a repository that holds any of it neither switches nor passes `verify`, unless
 //! the operator has waived that reason.
 
-use tessera_catalog::{CommitId, RefName};
+use tessera_catalog::{CommitId, RefName, RepositoryName};
 use tessera_legacy::{self as legacy, OtherRefs};
 
 use crate::{Obstacle, Reason};
@@ -30,6 +30,21 @@ pub(crate) fn unsupported(
     let of_refs = (of_refs.into_iter().filter(|(.., names)| !names.is_empty()))
         .map(|(reason, words, names)| Obstacle::new(reason, format!("{words} {}", some_of(names))));
     gate.into_iter().chain(of_refs).chain(unservable).collect()
+}
+
+/// Why Tessera cannot hold a repository that a listing has given only by its name.
+pub(crate) fn unservable(name: &str) -> Obstacle {
+    match name.starts_with("spaces/") {
+        true => Obstacle::new(Reason::Space, "Tessera holds only models and datasets"),
+        false if name.parse::<RepositoryName>().is_ok() => Obstacle::new(
+            Reason::Sha256Format,
+            "Tessera cannot hold git's SHA-256 format: copy its files to another repository, and then waive this",
+        ),
+        false => Obstacle::new(
+            Reason::RepositoryName,
+            "Tessera cannot serve this name: copy it to another, and then waive this",
+        ),
+    }
 }
 
 /// What stands in the way of a repository that has these refs, whose names mean nothing here.

@@ -7,7 +7,8 @@
 //! until the round is about to release the hub (`final_read_back.rs`).
 //!
 //! Each ref's history is listed whole here, whereas the import pieces it together from short
-//! listings, so that the two check each other.
+//! listings, so that the two check each other. In a long history of a large tree, git's trees take the place
+//! of the listings of older commits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,15 +16,19 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tessera_catalog::{
     Commit, CommitId, File, Head, RefName, Repository, RepositoryName, TagObject,
 };
+use tessera_git::Differ;
 use tessera_legacy::{
-    self as legacy, Credential, Files, Object, all_commits, confirm_files, list_files,
+    self as legacy, Credential, Files, LARGE_TREE_FILES, Object, all_commits, confirm_files,
+    list_files,
 };
 
 use super::Verifier;
 use super::operator_token::ADVICE;
 use super::read_back::{Content, Contents};
 use super::verdict::Verdict;
-use crate::import::{Import, Occasion, correct_order, correct_refs, is_too_long, long_path};
+use crate::import::{
+    Import, LONG_HISTORY, Occasion, correct_order, correct_refs, is_too_long, long_path,
+};
 use crate::names::listing::is_listed;
 use crate::recover::shadowed::{Recovery, shadowed};
 use crate::switch::missing_files::MissingFiles;
@@ -300,20 +305,39 @@ impl Verifier {
             commits.extend(theirs);
         }
 
-        let trees = stream::iter(commits.clone())
-            .map(|id| self.compare_tree(ours, id).map_ok(move |it| (id, it)));
-        let (mut trees, mut contents) = (trees.buffered(TREES_AT_ONCE).boxed(), Contents::new());
-        while let Some((id, (files, found))) = trees.try_next().await? {
-            verdict.commits += 1;
-            verdict.problems.extend(found.problems);
-            verdict.notes.extend(found.notes);
-            verdict.waived.extend(found.waived);
-            contents.extend(
-                files
-                    .into_iter()
-                    .map(|(path, file)| (file.sha256, Content { path, commit: Some(id), file })),
-            );
+        let (mut implied, mut contents) = (BTreeMap::new(), Contents::new());
+        if commits.len() >= LONG_HISTORY {
+            implied = Differ::new(self.importer.objects(ours.id))
+                .implied(&commits, LARGE_TREE_FILES)
+                .await?;
+            refs.iter()
+                .filter(|it| matches!(it.0, RefName::Branch(_)))
+                .for_each(|it| _ = implied.remove(&it.1));
         }
+        let mut add = |id, files: Tree| {
+            let content =
+                |(path, file): (_, File)| (file.sha256, Content { path, commit: Some(id), file });
+            contents.extend(files.into_iter().map(content));
+        };
+        let mut left =
+            Vec::from_iter(commits.iter().copied().filter(|id| !implied.contains_key(id)));
+        while !left.is_empty() {
+            let trees = stream::iter(std::mem::take(&mut left))
+                .map(|id| self.compare_tree(ours, id).map_ok(move |it| (id, it)));
+            let mut trees = trees.buffered(TREES_AT_ONCE).boxed();
+            while let Some((id, (files, found))) = trees.try_next().await? {
+                // What was wrong with one commit is probably wrong with those that follow from it.
+                if !found.problems.is_empty() || !found.notes.is_empty() {
+                    left.extend(std::mem::take(&mut implied).into_keys());
+                }
+                verdict.problems.extend(found.problems);
+                verdict.notes.extend(found.notes);
+                verdict.waived.extend(found.waived);
+                add(id, files);
+            }
+        }
+        implied.into_iter().for_each(|(id, files)| add(id, files.into_iter().collect()));
+        verdict.commits += commits.len() as u64;
         for (name, Head { commit, .. }) in correct_refs(&self.importer, ours.id).await? {
             verdict.notes.push(format!(
                 "{name} has had commits since the switch, which were made from the wrong files of \

@@ -69,6 +69,7 @@ use crate::rights::suspect_refusals::Refusals;
 use crate::rights::unsupported_scopes::Exceptions;
 use crate::switch::progress::ProgressRecords;
 use crate::switch::requested_commits::RequestedCommits;
+use crate::switch::unsupported::unservable;
 use crate::switch::waiver::{Judged, OPERATOR_TOKEN};
 use crate::verify::operator_token::OperatorToken;
 use crate::work::queue::Queue;
@@ -153,13 +154,9 @@ impl Verifier {
                     number,
                     selection: selection.clone(),
                     not_found: not_found.clone(),
-                    against_token: None,
                     basis: basis.clone(),
                     reread,
-                    unmatched: Vec::new(),
-                    unused: 0,
-                    catch_ups: 0,
-                    last_token: None,
+                    ..Round::default()
                 };
                 transaction.put(&Round::key(), &round);
                 let purpose = Purpose::Verify { round: number, selection: selection.clone() };
@@ -248,6 +245,8 @@ impl Verifier {
         let problems =
             [Vec::from_iter(record.against_token), record.not_found, record.unmatched].concat();
         let mut report = Verification { problems, basis: record.basis, ..Verification::default() };
+        report.members_without_tokens = record.members_without_tokens;
+        report.members_unknown = record.members_unknown;
         report.only_there = self.uses.list(|name| record.selection.covers(name)).await?;
         let (mut owners, mut read) = (BTreeSet::new(), BTreeSet::new());
 
@@ -408,7 +407,7 @@ impl Verifier {
             Err(Error::Superseded) => return Ok(()),
             Err(Error::Legacy(error)) if error.is_sha256_format() => {
                 let name = name.to_string();
-                verdict.add(self.waivers.apply(&name, vec![scope::unservable(&name)]).await?);
+                verdict.add(self.waivers.apply(&name, vec![unservable(&name)]).await?);
             }
             Err(error) if may_pass(&error) && failures < MAX_FAILURES => return Err(error),
             // This worker's own trouble says nothing of the repository.

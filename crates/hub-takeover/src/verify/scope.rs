@@ -16,6 +16,7 @@ use crate::Finding;
 use crate::keys::partition_of;
 use crate::names::listing::WholeListing;
 use crate::recover::set_aside::Former;
+use crate::switch::unsupported::unservable;
 use crate::work::{QUEUED_AT_ONCE, Task};
 use crate::{Obstacle, Reason, Result, Selection, SetAside};
 
@@ -181,19 +182,4 @@ impl Verifier {
 
 fn is_adopted(repository: &Repository) -> bool {
     !repository.deleted && repository.authority.legacy_id().is_some()
-}
-
-/// Why Tessera cannot hold a repository that a listing has given only by its name.
-pub(super) fn unservable(name: &str) -> Obstacle {
-    match name.starts_with("spaces/") {
-        true => Obstacle::new(Reason::Space, "Tessera holds only models and datasets"),
-        false if name.parse::<RepositoryName>().is_ok() => Obstacle::new(
-            Reason::Sha256Format,
-            "Tessera cannot hold git's SHA-256 format: copy its files to another repository, and then waive this",
-        ),
-        false => Obstacle::new(
-            Reason::RepositoryName,
-            "Tessera cannot serve this name: copy it to another, and then waive this",
-        ),
-    }
 }

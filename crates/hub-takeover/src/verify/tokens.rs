@@ -5,7 +5,8 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Origin, Token, TokenId};
-use tessera_legacy::Error as LegacyError;
+use tessera_legacy::{Error as LegacyError, members_without};
+use tessera_migration::record_limits::first_lines;
 use tessera_runtime::{fault, patiently};
 
 use super::Verifier;
@@ -46,6 +47,12 @@ impl Verifier {
             outcome => outcome?,
         }
         let examined = self.accounts.tokens().await?;
+        let (without, unknown) = members_without(&*self.legacy, &examined).await;
+        let members = (first_lines(&without), first_lines(&unknown));
+        self.amend_round(round, |it| {
+            (it.members_without_tokens, it.members_unknown) = members.clone()
+        })
+        .await?;
         verdict.notes.extend(untried_note(&examined));
         self.report_doubted(&examined, is_waived, &mut verdict).await?;
         if [&verdict.problems, &verdict.notes, &verdict.waived].iter().all(|it| it.is_empty()) {

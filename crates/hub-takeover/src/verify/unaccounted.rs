@@ -4,8 +4,8 @@ use tessera_catalog::RepositoryName;
 use tessera_migration::is_switched;
 
 use crate::Finding;
+use crate::switch::unsupported::unservable;
 use crate::verify::operator_token::OperatorToken;
-use crate::verify::scope::unservable;
 use crate::{Obstacle, Reason, Result};
 
 #[tessera_runtime::boxed]

@@ -10,12 +10,12 @@ use tessera_catalog::RepositoryName;
 use tessera_migration::is_switched;
 
 use super::Verifier;
-use super::scope::unservable;
 use super::verdict::FINDINGS_SHOWN;
 use crate::Finding;
 use crate::names::seen::SeenRepository;
 use crate::recover::shadowed::shadowed;
 use crate::switch::obstacle::denial_of;
+use crate::switch::unsupported::unservable;
 use crate::work::QUEUED_AT_ONCE;
 use crate::{Cause, Obstacle, OldCopies, Reason, Result, Selection};
 

@@ -92,6 +92,8 @@ pub(super) struct Round {
     pub(super) catch_ups: u32,
     /// The hub has been asked about the kept tokens up to this one.
     pub(super) last_token: Option<TokenId>,
+    pub(super) members_without_tokens: Vec<String>,
+    pub(super) members_unknown: Vec<String>,
 }
 
 impl Record for Round {

@@ -32,7 +32,7 @@ impl HttpHub {
         had: &[CommitId],
     ) -> Result<Fetched> {
         let ids = |ids: &[CommitId]| ids.iter().map(|id| (*id).into()).collect();
-        let fetch = Fetch { wants: ids(wanted), haves: ids(had) };
+        let fetch = Fetch { wants: ids(wanted), haves: ids(had), ..Fetch::default() };
         let Some(mut body) = self.pack_in(Protocol::Two, repository, &fetch).await? else {
             return Ok(Fetched::Nothing);
         };

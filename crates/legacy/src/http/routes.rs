@@ -103,6 +103,11 @@ impl LegacyHub for HttpHub {
         }
     }
 
+    async fn members(&self, organisation: &str, cursor: Option<Cursor>) -> Result<Page<String>> {
+        let Some(url) = self.members_of(organisation) else { return Ok(Page::default()) };
+        self.page(&Credential::Operator, (url, &[]), cursor, |it: wire::Member| Ok(it.user)).await
+    }
+
     async fn repository(&self, repository: &RepositoryName) -> Result<Repository> {
         if crate::is_scratch(repository) {
             return Err(Error::not_found(

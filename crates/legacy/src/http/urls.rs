@@ -52,6 +52,12 @@ impl HttpHub {
         extend(Url::clone(&self.base), start.into_iter().chain(route.iter().copied()))
     }
 
+    /// `None` unless the organisation has a name that could own a repository, and so is safe in a URL.
+    pub(super) fn members_of(&self, organisation: &str) -> Option<Url> {
+        RepositoryName::new(Kind::Model, organisation, "any").ok()?;
+        Some(extend(Url::clone(&self.base), ["api", "organizations", organisation, "members"]))
+    }
+
     /// The description of whatever a name without an owner stands for.
     pub(super) fn api_without_owner(&self, repository: &RepositoryName) -> Url {
         extend(Url::clone(&self.base), ["api", repository.kind().plural(), repository.name()])

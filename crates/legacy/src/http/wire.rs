@@ -232,6 +232,11 @@ impl From<OtherRefs> for model::OtherRefs {
 }
 
 #[derive(Deserialize)]
+pub(super) struct Member {
+    pub(super) user: String,
+}
+
+#[derive(Deserialize)]
 pub(super) struct Space {
     pub(super) id: String,
 }

@@ -107,7 +107,7 @@ impl GitBackedHub {
         })
     }
 
-    /// How many bytes its API has answered with.
+    /// How many bytes its API and its git have answered with.
     pub fn api_bytes(&self) -> u64 {
         self.hub.requests.api_bytes.load(std::sync::atomic::Ordering::Relaxed)
     }

@@ -32,6 +32,7 @@ mod large;
 mod large_files;
 mod late;
 mod listings;
+mod long_history;
 mod markers;
 mod moments;
 mod moving_files;

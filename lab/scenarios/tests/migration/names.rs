@@ -242,3 +242,26 @@ async fn verify_does_not_take_a_local_token_for_that_of_its_namesake_on_the_hub(
     ensure!(listed == json!(["bob"]), "it lists {listed}");
     Ok(())
 }
+
+#[tokio::test]
+async fn verify_names_the_members_who_were_away_during_the_migration() -> Result<()> {
+    let (world, liar) =
+        World::with_liar(Setup { legacy: &["--user=cy:hf_cy:lab"], ..Setup::default() }).await?;
+    secret(&world, "lab/one").await?;
+    world.switch_all().await?;
+    let verify = async || world.gateway.operator.run(&["migrate", "verify"]).await;
+    let said = verify().await?;
+    ensure!(said.contains("No token yet  the members lab/cy;"), "{said}");
+
+    let unlisted =
+        liar.tell(lab_cluster::Lie::refuse(|_, path| path.ends_with("/members"), 404, ""));
+    let said = verify().await?;
+    ensure!(said.contains("NOT CHECKED   who lacks a token in lab:"), "{said}");
+    unlisted.end();
+    through(&world, "hf_cy", "lab/one").refs().await?;
+    let report = world.migrate(&["verify"]).await?;
+    ensure!(
+        report["members_without_tokens"] == json!([]) && report["members_unknown"] == json!([])
+    );
+    Ok(())
+}

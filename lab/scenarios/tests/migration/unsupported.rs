@@ -134,3 +134,26 @@ async fn a_space_fails_verify_by_name_unless_waived() -> Result<()> {
     world.migrate(&["waive", "*", "space"]).await?;
     world.turn_off().await.map(drop)
 }
+
+#[tokio::test]
+async fn a_plan_says_what_users_will_lose() -> Result<()> {
+    let (world, liar) =
+        World::with_liar(Setup { legacy: &["--gated=ada/gated"], ..Setup::default() }).await?;
+    for id in [ID, "ada/gated"] {
+        world.old_model(id).await?;
+    }
+    let _proposed = liar.tell(extra_ref("pullRequests", "pr", "1".into()));
+    let said = world.gateway.operator.run(&["migrate", "plan"]).await?;
+    for line in [
+        "pages, in models/ada/model, models/ada/gated: its web pages",
+        "pull-requests, in models/ada/model, models/ada/gated: its pull requests can only be read",
+        "gated, in models/ada/gated: the repository becomes private",
+    ] {
+        ensure!(said.contains(&format!("WILL BE LOST  {line}")), "{said}");
+    }
+    world.migrate(&["waive", "*", "gated"]).await?;
+    world.migrate(&["waive", "*", "pull-requests"]).await?;
+    world.switch_all().await?;
+    ensure!(world.migrate(&["plan"]).await?["losses"] == json!([]));
+    Ok(())
+}

@@ -12,6 +12,7 @@ use crate::units::{self, bytes};
 
 const LISTED_ACCOUNTS: usize = 10;
 const LISTED_OWNERS: usize = 20;
+const LISTED_LOSSES: usize = 3;
 const LISTED_USES: usize = 20;
 
 pub(super) fn limit(bytes_per_second: Option<u64>) -> String {
@@ -43,10 +44,24 @@ pub(super) fn plan(plan: &Plan) -> String {
     ]
     .into_iter()
     .chain(only_there(&plan.only_there))
+    .chain(plan.losses.iter().map(|it| {
+        let (kind, names) =
+            (&it.kind, some_of(&it.examples, LISTED_LOSSES, it.repositories as usize));
+        format!("WILL BE LOST  {kind}, in {names}: {}", it.consequence)
+    }))
     .chain(plan.obstacles.iter().map(|it| format!("BLOCKS        {it}")))
     .chain(plan.unseen.iter().map(|it| format!("NOT CHECKED   {it}")))
     .collect::<Vec<_>>()
     .join("\n")
+}
+
+/// The first of some names, of which there are `all`.
+fn some_of(names: &[String], most: usize, all: usize) -> String {
+    let shown = &names[..names.len().min(most)];
+    match all - shown.len() {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
 }
 
 /// What people reach only through the legacy hub.
@@ -228,14 +243,18 @@ pub(super) fn verification(report: &Verification) -> String {
         );
     }
     lines.extend(report.unseen.iter().map(|it| format!("NOT CHECKED   {it}")));
-    let owners = &report.owners_without_tokens;
-    if !owners.is_empty() {
-        let more = owners.len().checked_sub(LISTED_OWNERS).filter(|more| *more > 0);
-        let more = more.map_or(String::new(), |more| format!(" and {more} more"));
-        let names = owners[..owners.len().min(LISTED_OWNERS)].join(", ");
-        lines.push(format!(
-            "No token yet  {names}{more}; see `tessera migrate import-tokens --help`"
-        ));
+    let import = "; see `tessera migrate import-tokens --help`";
+    for (start, names, end) in [
+        ("No token yet  ", &report.owners_without_tokens, import),
+        ("No token yet  the members ", &report.members_without_tokens, import),
+        (
+            "NOT CHECKED   who lacks a token in ",
+            &report.members_unknown,
+            ": the legacy hub lists no members",
+        ),
+    ] {
+        let line = format!("{start}{}{end}", some_of(names, LISTED_OWNERS, names.len()));
+        lines.extend((!names.is_empty()).then_some(line));
     }
     lines.extend(only_there(&report.only_there));
     lines.extend(report.passed.then(|| conclusion(report)));
