@@ -155,10 +155,13 @@ impl Hub {
         let (objects, pack) = (self.git_objects(repository), pack.into_bytes()?);
         let push = hold(|| Push::check(objects, updates.clone(), pack.clone())).await?;
         let sizes = push.inline_sizes();
-        let _room = hold(|| self.store.reserve(repository.id, &sizes)).await?;
+        let mut room = hold(|| self.store.reserve(repository.id, &sizes)).await?;
         fault::gate("push-before-storing").await;
         let push = &Mutex::new(push);
+        // The files keep their roots even if no ref moves.
+        room.stake();
         repeat(|| async { Ok(push.lock().await.store().await?) }).await?;
+        room.settle(true).await;
         let moves = hold(|| async { push.lock().await.moves(refs).await }).await?;
         self.require_writer(caller, repository).await.map(|()| moves)
     }

@@ -12,6 +12,8 @@ use crate::{Error, Objects, Result};
 
 /// As long as the API lets a message be.
 const MOST_TEXT_BYTES: usize = 128 << 10;
+/// Of all new commits and tags. They lie in the metadata, where no quota counts them.
+const MOST_PUSHED_TEXT_BYTES: usize = 64 << 20;
 const MOST_AUTHOR_CHARACTERS: usize = 255;
 const MOST_NESTED_TAGS: usize = 16;
 /// The end of the year 9999. No client of the API reads a later date.
@@ -57,7 +59,7 @@ impl Push<'_> {
             if !matches!(name, RefName::Tag(_)) || tags.len() == MOST_NESTED_TAGS {
                 return Err(Error::Declined(format!("{name} cannot stand at the tag {id}")));
             }
-            require_short(commit, &tag)?;
+            self.count_text(commit, &tag)?;
             charge(2 * tag.len()).await;
             tags.push((commit, message(&tag)));
             commit = links(GitKind::Tag, commit, &tag)?[0];
@@ -76,7 +78,9 @@ impl Push<'_> {
                 continue;
             }
             let bytes = self.pack.get(id, GitKind::Commit)?;
-            require_short(id, &bytes)?;
+            if !follows_its_parents {
+                self.count_text(id, &bytes)?;
+            }
             let ancestry = Ancestry::of(id, &bytes)?;
             if follows_its_parents {
                 self.check_commit(id, &bytes, ancestry).await?;
@@ -163,13 +167,17 @@ impl Push<'_> {
             self.new.push((id, kind));
         }
     }
-}
 
-fn require_short(id: GitId, bytes: &[u8]) -> Result<()> {
-    match bytes.len() <= MOST_TEXT_BYTES {
-        true => Ok(()),
-        false => Err(Error::Declined(format!(
-            "the commit or tag {id} has over 128 KiB: put the rest in a file"
-        ))),
+    fn count_text(&mut self, id: GitId, bytes: &[u8]) -> Result<()> {
+        self.text_bytes += bytes.len();
+        if bytes.len() > MOST_TEXT_BYTES {
+            let advice = "put the rest in a file";
+            return Err(Error::Declined(format!(
+                "the commit or tag {id} has over 128 KiB: {advice}"
+            )));
+        }
+        (self.text_bytes <= MOST_PUSHED_TEXT_BYTES)
+            .then_some(())
+            .ok_or(Error::TooMuch("64 MiB of commits and tags"))
     }
 }

@@ -98,6 +98,7 @@ pub struct Push<'a> {
     /// The lengths of the unusual pointers among them.
     pointers: BTreeMap<BlobId, u64>,
     changes: usize,
+    text_bytes: usize,
 }
 
 #[tessera_runtime::boxed]
@@ -117,6 +118,7 @@ impl<'a> Push<'a> {
             files: Vec::new(),
             pointers: BTreeMap::new(),
             changes: 0,
+            text_bytes: 0,
         };
         push.meet_stored_commits().await?;
         for update in updates {

@@ -87,7 +87,7 @@ impl Reservation {
 
     /// Call this before the transaction that makes the roots. That may take effect even if it fails
     /// or is dropped, so from here on the files count unless they are known not to have been stored.
-    pub(crate) fn stake(&mut self) {
+    pub fn stake(&mut self) {
         self.is_at_stake = true;
     }
 

@@ -290,6 +290,18 @@ async fn a_push_obeys_the_quota_and_a_token_that_ends_while_it_is_stored() -> Re
 }
 
 #[tokio::test]
+async fn pushes_that_each_fit_in_the_quota_add_up() -> Result<()> {
+    let it = Native::start().await?;
+    it.node.operator.run(&["quota", "set", "ada", "1MB"]).await?;
+    let clone = it.clone("").await?;
+    let push = "head -c 400000 /dev/urandom > noise; git add .; git commit -qm Noise; git push";
+    for _ in 0..2 {
+        clone.run(push).await?;
+    }
+    ensure_refused(clone.run(push).await, &["quota"])
+}
+
+#[tokio::test]
 async fn git_neither_gives_nor_brings_back_what_is_blocked_purged_or_squashed() -> Result<()> {
     let it = Native::start().await?;
     let (secret, operator) = (Sha256::of(b"secret").to_string(), &it.node.operator);
@@ -399,6 +411,10 @@ async fn a_push_that_the_catalog_cannot_hold_is_refused_in_words_and_stores_noth
         );
         ensure_refused(clone.run(&push).await, &[words])?;
     }
+    let talk = r#"head -c 120000 /dev/zero | tr '\0' a > ../words; head=HEAD
+        for n in $(seq 600); do head=$(git commit-tree -p $head -F ../words HEAD^{tree}); done
+        git push --no-verify origin $head:main"#;
+    ensure_refused(clone.run(talk).await, &["64 MiB of commits"])?;
     ensure!(stored().await? == before && it.model.commits("main").await?.len() == 1);
     clone.push_note("sound", "").await.map(drop)
 }
