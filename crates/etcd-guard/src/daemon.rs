@@ -24,10 +24,9 @@ const TUNING: &[&str] = &[
     "--snapshot-count=10000",
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5m",
-    // A member answers no read while it syncs its database, so it should do that seldom. Each read
-    // copies the writes since the last sync, which up to 512 costs the same (`journal/etcd-cost.md`).
-    "--backend-batch-limit=500",
-    "--backend-batch-interval=500ms",
+    // A member answers no read while it syncs its database, so the members do that in turn (`sync_turns.rs`).
+    "--backend-batch-limit=10000",
+    "--backend-batch-interval=10m",
     "--grpc-keepalive-min-time=1s",
     "--logger=zap",
     "--log-level=warn",

@@ -43,6 +43,7 @@ mod received_database;
 mod rename_filter;
 mod report;
 mod stop_at_rename;
+mod sync_turns;
 mod wal;
 
 use std::cell::Cell;
@@ -213,6 +214,7 @@ impl Guard {
                     continue;
                 }
                 never = quota.enforce(&membership.own_client) => match never {},
+                never = sync_turns::keep_giving(membership) => match never {},
                 () = &mut stop => return daemon.stop().await,
             };
             failed_starts = if is_sound.get() { 0 } else { failed_starts + 1 };

@@ -64,6 +64,7 @@ pub mod etcd_member {
     pub use crate::etcd::member::{Failure, Member};
     pub use crate::etcd::quota::mark_full;
     pub use crate::etcd::roster::renew_roster;
+    pub use crate::etcd::syncer::Syncer;
     pub use crate::etcd::wire;
 }
 

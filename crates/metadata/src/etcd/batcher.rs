@@ -4,8 +4,12 @@
 //!
 //! There is no timer. A call is sent at once if the lane has room, and batches form only while it
 //! has none: the slower the group, the larger they grow.
+//!
+//! A read of a partition that has just been written may wait until a member has synced its log. That says
+//! nothing of the group's load, so such a batch leaves its room to calls that need no disk.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -16,6 +20,7 @@ use super::metrics::LaneMetrics;
 use crate::{Error, Result};
 
 pub(super) const MAX_BATCHES_IN_FLIGHT: usize = 2;
+const MAX_BATCHES_SET_ASIDE: usize = 14;
 const MAX_WAITING_CALLS: usize = 20_000;
 
 /// How many calls that do not fit are passed over in search of those that do.
@@ -25,6 +30,9 @@ const MAX_PASSED_OVER: usize = 64;
 pub(super) trait Batch: Default + Send + 'static {
     type Call: Send + 'static;
     type Answer: Send + 'static;
+
+    /// Whether more batches may be sent while some wait for a member that is behind.
+    const MAY_OVERTAKE: bool = false;
 
     /// Takes the call if it fits, as any call does in an empty batch.
     fn try_add(&mut self, call: &Self::Call) -> bool;
@@ -61,19 +69,36 @@ impl<B: Batch> Lane<B> {
                 return Err(Error::Overloaded);
             }
             queue.waiting.push_back((call, reply));
-            if queue.senders < MAX_BATCHES_IN_FLIGHT {
-                queue.senders += 1;
-                tokio::spawn(self.clone().send_until_idle());
-            }
+            self.add_sender(&mut queue);
         }
         // Only a runtime that is shutting down drops a reply.
         answer.await.unwrap_or(Err(Error::Unsettled))
     }
 
+    fn room(&self) -> usize {
+        let waiting = if B::MAY_OVERTAKE { *self.group.pairs.waiting.borrow() } else { 0 };
+        MAX_BATCHES_IN_FLIGHT + waiting.min(MAX_BATCHES_SET_ASIDE)
+    }
+
+    fn add_sender(self: &Arc<Self>, queue: &mut Queue<B>) {
+        if !queue.waiting.is_empty() && queue.senders < self.room() {
+            queue.senders += 1;
+            tokio::spawn(self.clone().send_until_idle());
+        }
+    }
+
     async fn send_until_idle(self: Arc<Self>) {
+        let mut waiting = self.group.pairs.waiting.subscribe();
         while let Some((batch, replies)) = self.next_batch() {
             let began = tokio::time::Instant::now();
-            let answers = batch.send(&self.group).await;
+            let mut sending = pin!(batch.send(&self.group));
+            let answers = loop {
+                tokio::select! {
+                    biased;
+                    answers = &mut sending => break answers,
+                    _ = waiting.changed(), if B::MAY_OVERTAKE => self.add_sender(&mut self.queue.lock()),
+                }
+            };
             self.metrics.record(replies.len(), began.elapsed(), answers.is_ok());
             // A caller that has given up is not there to be told.
             match answers {
@@ -93,7 +118,9 @@ impl<B: Batch> Lane<B> {
     fn next_batch(&self) -> Option<(B, Vec<Reply<B>>)> {
         let mut queue = self.queue.lock();
         let (mut batch, mut replies, mut passed_over) = (B::default(), Vec::new(), Vec::new());
-        while passed_over.len() < MAX_PASSED_OVER
+        let has_room = queue.senders <= self.room();
+        while has_room
+            && passed_over.len() < MAX_PASSED_OVER
             && let Some((call, reply)) = queue.waiting.pop_front()
         {
             if reply.is_closed() {
@@ -111,5 +138,66 @@ impl<B: Batch> Lane<B> {
             return None;
         }
         Some((batch, replies))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::join_all;
+    use tokio::time::{Instant, sleep};
+
+    use super::super::group_identity::Joined;
+    use super::super::label::Label;
+    use super::super::pairs::Waiting;
+    use super::*;
+
+    const TRIP: Duration = Duration::from_millis(1);
+    const SYNC: Duration = Duration::from_secs(1);
+
+    #[derive(Clone, Copy)]
+    enum Read {
+        Quick,
+        OfAMemberBehind,
+        OfABusyGroup,
+    }
+
+    impl Batch for Option<Read> {
+        type Call = Read;
+        type Answer = ();
+
+        const MAY_OVERTAKE: bool = true;
+
+        fn try_add(&mut self, call: &Read) -> bool {
+            self.is_none().then(|| *self = Some(*call)).is_some()
+        }
+
+        async fn send(self, group: &Group) -> Result<Vec<()>> {
+            sleep(TRIP).await;
+            let is_behind = matches!(self, Some(Read::OfAMemberBehind));
+            let _waiting = is_behind.then(|| Waiting::begin(&group.pairs.waiting));
+            if !matches!(self, Some(Read::Quick)) {
+                sleep(SYNC).await;
+            }
+            Ok(vec![()])
+        }
+    }
+
+    async fn is_held_up_by(earlier: Read, count: usize) -> bool {
+        let joined = Joined::new((1, Label::random("here").to_string()), 1, "here", 1).unwrap();
+        let group = Arc::new(Group::new(Vec::new(), joined, SYNC, Default::default()));
+        let (lane, began) = (Lane::<Option<Read>>::new(group, Default::default()), Instant::now());
+        let last = async { lane.call(Read::Quick).await.map(|()| began.elapsed() >= SYNC) };
+        let earlier = join_all((0..count).map(|_| lane.call(earlier)));
+        futures::join!(earlier, last).1.unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_batches_that_wait_for_a_member_to_catch_up_leave_their_room() {
+        let most = MAX_BATCHES_IN_FLIGHT + MAX_BATCHES_SET_ASIDE;
+        assert!(!is_held_up_by(Read::OfAMemberBehind, most - 1).await);
+        assert!(is_held_up_by(Read::OfAMemberBehind, most).await);
+        assert!(is_held_up_by(Read::OfABusyGroup, MAX_BATCHES_IN_FLIGHT).await);
     }
 }

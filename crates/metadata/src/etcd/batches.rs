@@ -56,6 +56,8 @@ impl Batch for Gets {
     type Call = (Partition, Vec<Bytes>, Freshness);
     type Answer = Result<(Assignment, Vec<Option<Entry>>)>;
 
+    const MAY_OVERTAKE: bool = true;
+
     fn try_add(&mut self, (partition, keys, freshness): &Self::Call) -> bool {
         let bytes = self.bytes + keys.iter().map(Bytes::len).sum::<usize>();
         let operations = self.reads.len() + 2 * self.partitions.len() + keys.len();

@@ -25,9 +25,10 @@ use tokio::time::{sleep, timeout};
 use super::answer::{Answer, State, WITNESSED_KEY};
 use super::group::{Freshness, Group};
 use super::runs::RunFile;
+use super::stamps;
 use super::wire::{Compare, Relation, RequestOp, TxnRequest};
 use crate::witness::Checkpoint;
-use crate::{Error, ProgressWitness, Result};
+use crate::{Error, FormatLevel, ProgressWitness, Result};
 
 /// The least time between two checkpoints of a group.
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -165,6 +166,7 @@ impl Checkpoints {
             failure: vec![
                 RequestOp::put(WITNESSED_KEY, Claim { progress, at: Timestamp::now().0 }.encode()),
                 RequestOp::put(token_key(progress), checkpoint.encode()),
+                self.group.joined.if_at_level(FormatLevel::TWO, vec![stamps::count()]),
             ],
         };
         let answer = self.group.write(vec![RequestOp::txn(claim)]).await.ok()??;

@@ -30,6 +30,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_secs(6);
 
 const WINDOW_BYTES: u32 = 4 << 20;
+const NARROW_WINDOW_BYTES: u32 = 64;
 
 /// A member that is silent for longer than a restart takes is reported: its group has none to spare.
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
@@ -106,6 +107,8 @@ pub enum Failure {
 pub struct Member {
     configured_url: String,
     tls: Option<EtcdTls>,
+    /// How much of an answer it may send ahead.
+    window_bytes: u32,
     link: Arc<Mutex<Link>>,
     /// When the first call was made that has not been followed by any answer.
     silent_since: Arc<Mutex<Option<Instant>>>,
@@ -166,12 +169,22 @@ impl Drop for Waiting<'_> {
 impl Member {
     /// Checks the URL and the TLS files. It sends nothing.
     pub fn new(url: &str, tls: Option<&EtcdTls>) -> Result<Self> {
+        Self::with_window(url, tls, WINDOW_BYTES)
+    }
+
+    /// Another connection to the same member, for answers that are not read.
+    pub(super) fn with_narrow_window(&self) -> Result<Self> {
+        Self::with_window(&self.url(), self.tls.as_ref(), NARROW_WINDOW_BYTES)
+    }
+
+    fn with_window(url: &str, tls: Option<&EtcdTls>, window_bytes: u32) -> Result<Self> {
         let (pems, connection) = (tls.map(EtcdTls::read).transpose()?, Arc::default());
-        let channel = lazy_channel(url, pems.as_ref(), Arc::clone(&connection))?;
+        let channel = lazy_channel(url, pems.as_ref(), window_bytes, Arc::clone(&connection))?;
         let link = Link { url: url.into(), advertised_url: url.into(), pems, channel, connection };
         Ok(Self {
             configured_url: url.into(),
             tls: tls.cloned(),
+            window_bytes,
             link: Arc::new(link.into()),
             silent_since: Arc::default(),
             progress: Arc::default(),
@@ -315,6 +328,27 @@ impl Member {
         Q: Message + 'static,
         A: Message + Default + 'static,
     {
+        let (method, codec) =
+            (PathAndQuery::from_static(method), tonic_prost::ProstCodec::default());
+        let response = self.client().await?.unary(request, method, codec).await;
+        response.map(tonic::Response::into_inner).map_err(|status| self.classify(&status))
+    }
+
+    /// Calls a method that answers with a stream, and drops that once it has begun.
+    pub(super) async fn begin_stream(
+        &self,
+        method: &'static str,
+        patience: Duration,
+    ) -> Result<(), Failure> {
+        let mut request = tonic::Request::new(Empty {});
+        request.set_timeout(patience);
+        let (method, codec) =
+            (PathAndQuery::from_static(method), tonic_prost::ProstCodec::<_, Empty>::default());
+        let response = self.client().await?.server_streaming(request, method, codec).await;
+        response.map(drop).map_err(|status| self.classify(&status))
+    }
+
+    async fn client(&self) -> Result<tonic::client::Grpc<Channel>, Failure> {
         // Files that are only half renewed are read again before the next call.
         self.use_renewed_files().ok();
         let channel = self.link.lock().channel.clone();
@@ -323,10 +357,7 @@ impl Member {
             .ready()
             .await
             .map_err(|error| Failure::NotTaken(format!("{}: {error}", self.url())))?;
-        let (method, codec) =
-            (PathAndQuery::from_static(method), tonic_prost::ProstCodec::default());
-        let response = client.unary(request, method, codec).await;
-        response.map(tonic::Response::into_inner).map_err(|status| self.classify(&status))
+        Ok(client)
     }
 
     /// Has the next connection made with what the TLS files hold now.
@@ -334,7 +365,8 @@ impl Member {
         let Some(tls) = self.tls.as_ref().filter(|_| !self.is_connected()) else { return Ok(()) };
         let (pems, mut link) = (Some(tls.read()?), self.link.lock());
         if pems != link.pems {
-            link.channel = lazy_channel(&link.url, pems.as_ref(), link.connection.clone())?;
+            link.channel =
+                lazy_channel(&link.url, pems.as_ref(), self.window_bytes, link.connection.clone())?;
             link.pems = pems;
         }
         Ok(())
@@ -360,13 +392,18 @@ impl Member {
 }
 
 /// A channel that connects when it must, and notes each connection that it makes.
-fn lazy_channel(url: &str, pems: Option<&Pems>, noted: Arc<Mutex<Connection>>) -> Result<Channel> {
+fn lazy_channel(
+    url: &str,
+    pems: Option<&Pems>,
+    window_bytes: u32,
+    noted: Arc<Mutex<Connection>>,
+) -> Result<Channel> {
     let mut endpoint = Endpoint::from_shared(url.to_owned())
         .map_err(|error| misconfigured(url, error))?
         .connect_timeout(CONNECT_TIMEOUT)
         .http2_keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_INTERVAL)
-        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_stream_window_size(window_bytes)
         .initial_connection_window_size(4 * WINDOW_BYTES);
     match (endpoint.uri().scheme_str(), pems) {
         (Some("http"), None) => {}

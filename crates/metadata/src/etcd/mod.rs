@@ -54,6 +54,7 @@ mod router;
 mod runs;
 mod settings;
 mod stamps;
+pub(crate) mod syncer;
 mod unanimous;
 mod vouched;
 mod watermarks;

@@ -27,7 +27,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tessera_runtime::random;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::DEADLINE;
@@ -60,13 +60,31 @@ pub(super) struct Pairs {
     /// time, so that requests do not pile up at a frozen member.
     audit: Arc<Semaphore>,
     pub(super) vouched: Vouched,
+    /// How many reads have had two answers, and wait for a member that is behind.
+    pub(super) waiting: watch::Sender<usize>,
+}
+
+/// Counts one read among those.
+pub(super) struct Waiting<'a>(&'a watch::Sender<usize>);
+
+impl<'a> Waiting<'a> {
+    pub(super) fn begin(count: &'a watch::Sender<usize>) -> Self {
+        count.send_modify(|count| *count += 1);
+        Self(count)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
 }
 
 impl Default for Pairs {
     fn default() -> Self {
         let spare = AtomicUsize::new(usize::from(random::<u16>()) % GROUP_SIZE);
-        let (late_at, vouched) = Default::default();
-        Self { spare, late_at, audit: Arc::new(Semaphore::new(1)), vouched }
+        let (late_at, vouched, waiting) = Default::default();
+        Self { spare, late_at, audit: Arc::new(Semaphore::new(1)), vouched, waiting }
     }
 }
 
@@ -91,7 +109,7 @@ impl Pairs {
         let mut calls: FuturesUnordered<_> = places.map(|place| call(place, None)).collect();
         let (mut hedge, mut has_asked_all) = (pin!(group.hedging.wait().fuse()), asks_all);
         let (mut heard, mut first_answers) = (Vec::<Answer>::new(), Vec::<(usize, i64)>::new());
-        let (mut catching_up, mut give_up_at) = (0, None);
+        let (mut catching_up, mut give_up_at, mut waiting) = (0, None, None);
         while !(has_asked_all && calls.is_empty()) {
             let Reply { answer, was_behind } = tokio::select! {
                 biased;
@@ -161,6 +179,7 @@ impl Pairs {
                     group.metrics.repeated_reads.inc();
                     calls.push(call(place, Some(revision)));
                     catching_up += 1;
+                    waiting.get_or_insert_with(|| Waiting::begin(&self.waiting));
                 }
                 first_answers.push(ours);
             }

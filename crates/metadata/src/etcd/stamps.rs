@@ -20,7 +20,13 @@ use crate::Partition;
 pub(super) fn put(partitions: &BTreeSet<Partition>) -> Vec<RequestOp> {
     let value = Bytes::copy_from_slice(&random::<u64>().to_be_bytes());
     let stamps = partitions.iter().map(|partition| RequestOp::put(key(*partition), value.clone()));
-    stamps.chain([RequestOp::put(STAMPED_KEY, Bytes::new())]).collect()
+    stamps.chain([count()]).collect()
+}
+
+/// The put that counts a revision as stamped. A frequent write to no partition needs it too, or every
+/// read would wait until both members of its pair had that write.
+pub(super) fn count() -> RequestOp {
+    RequestOp::put(STAMPED_KEY, Bytes::new())
 }
 
 pub(super) fn read(partition: Partition) -> RequestOp {

@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::table::Table;
 use crate::processes::Processes;
 
-const PARTITIONS: u16 = 64;
 const SPAN: Duration = Duration::from_secs(5);
 
 /// Who is stopped, for how many milliseconds, and for how many it then runs.
@@ -46,6 +45,9 @@ pub(super) struct Args {
     /// Commits each second.
     #[arg(long, default_value_t = 100.0)]
     commits: f64,
+    /// How many partitions they are spread over.
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=4096))]
+    partitions: u16,
     /// Thousands of other records, which the guards read once a member is a thousand commits behind.
     #[arg(long, default_value_t = 0)]
     thousands: u32,
@@ -73,15 +75,16 @@ pub(super) async fn run(args: Args) -> Result<Table> {
         Processes(members.iter().filter_map(|it| Some((it.name.clone(), it.pid?))).collect());
     let mut nodes = Vec::new();
     for _ in 0..args.nodes {
-        let node = Metadata::new(EtcdEngine::connect(cluster.etcd_config()).await?, PARTITIONS);
+        let node =
+            Metadata::new(EtcdEngine::connect(cluster.etcd_config()).await?, args.partitions);
         commit(node.clone()).await?;
         nodes.push(node);
     }
     for batch in 0..2 * args.thousands {
-        let mut transaction = Transaction::new(Partition(batch as u16 % PARTITIONS));
+        let mut transaction = Transaction::new(Partition(batch as u16 % args.partitions));
         for _ in 0..500 {
-            let key =
-                Key::new(Partition(batch as u16 % PARTITIONS)).with(rand::random::<[u8; 32]>());
+            let key = Key::new(Partition(batch as u16 % args.partitions))
+                .with(rand::random::<[u8; 32]>());
             transaction.put(&key, &Note(vec![0; 200]));
         }
         ensure!(nodes[0].commit(transaction).await?.is_committed(), "it has no conditions");
@@ -120,17 +123,21 @@ pub(super) async fn run(args: Args) -> Result<Table> {
     Ok(table)
 }
 
+fn any_partition(node: &Metadata) -> Partition {
+    node.partition_of(&rand::random::<[u8; 8]>())
+}
+
 fn any_key(partition: Partition) -> Key<Note> {
     Key::new(partition).with([rand::random_range(0..16u8)])
 }
 
 async fn read(node: Metadata) -> Result<()> {
-    let partition = Partition(rand::random_range(0..PARTITIONS));
+    let partition = any_partition(&node);
     Ok(node.get_many(&[partition; 4].map(any_key)).await.map(drop)?)
 }
 
 async fn commit(node: Metadata) -> Result<()> {
-    let key = any_key(Partition(rand::random_range(0..PARTITIONS)));
+    let key = any_key(any_partition(&node));
     Ok(node.put(&key, &Note(vec![0; 200])).await?)
 }
 

@@ -13,7 +13,7 @@ use tessera_metadata::{EtcdEngine, Key, Metadata, Partition, Transaction};
 use tokio::time::{sleep, timeout};
 
 use crate::regroup::naming;
-use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP};
+use crate::{MEMBERS, Note, Notebook, ONE_ETCD_GROUP, etcdctl, node_on};
 
 /// The value of a member's metric whose line begins with `name`.
 async fn metric(cluster: &Cluster, member: usize, name: &str) -> Result<u64> {
@@ -57,6 +57,49 @@ async fn most_reads_of_a_quiet_partition_ask_two_members_and_none_misses_a_write
         ensure!(reader.has(name).await?);
     }
     Ok(())
+}
+
+/// etcd's own timer and limit are far off, so only the guards can make it sync.
+#[tokio::test]
+async fn every_member_is_given_turns_to_sync_also_once_the_leader_is_dead() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let (notebook, written) = (Notebook::open(&cluster).await?, Cell::new(0));
+    let mut members = vec![0, 1, 2];
+    for _ in 0..2 {
+        for member in &members {
+            let syncs =
+                || metric(&cluster, *member, "etcd_disk_backend_commit_duration_seconds_count");
+            let before = syncs().await?;
+            eventually("the member has synced three times", async || {
+                notebook.write(&written.replace(written.get() + 1).to_string()).await?;
+                Ok(syncs().await? >= before + 3)
+            })
+            .await?;
+        }
+        if members.len() == 3 {
+            let leader = cluster.etcd_leader(0).await?;
+            cluster.kill(&leader).await?;
+            members.retain(|it| MEMBERS[*it] != leader);
+        }
+    }
+    Ok(())
+}
+
+/// Otherwise all reads would wait twice a second until a second member had synced its log.
+#[tokio::test]
+async fn the_claim_of_a_checkpoint_counts_as_stamped() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let (urls, cell) = (&cluster.etcd_config().groups[0], lab_s3::S3::start().await?);
+    let _node = node_on(&cluster, &cell).await?;
+    let put_at = |key: &str, revision: u64| -> Result<Option<u64>> {
+        let found = etcdctl(urls, &["get", key, "-w=json", &format!("--rev={revision}")])?;
+        Ok(serde_json::from_str::<serde_json::Value>(&found)?["kvs"][0]["mod_revision"].as_u64())
+    };
+    eventually("a claim has put the count of stamps", async || {
+        let Some(claimed) = put_at("witnessed", 0)? else { return Ok(false) };
+        Ok(put_at("stamped", claimed)? == Some(claimed))
+    })
+    .await
 }
 
 #[tokio::test]
