@@ -23,8 +23,11 @@ const ENTRIES_IN_A_ROUND: u32 = 40;
 const SHORTEST_REST: Duration = Duration::from_millis(10);
 const LONGEST_REST: Duration = Duration::from_millis(150);
 
-/// How often a guard looks whether its member leads, and has taken writes.
-const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a guard looks whether its member leads.
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How often followers sync while there are few writes. The leader does in every round, since the quota goes by its size.
+const QUIET_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A member that is silent for longer loses its turn.
 const STATUS_PATIENCE: Duration = Duration::from_millis(100);
@@ -59,33 +62,40 @@ pub(crate) async fn keep_giving(members: &Membership) -> Infallible {
     give_to([&members.own_client, one, other].map(|it| (it, Syncer::of(it.clone())))).await
 }
 
-/// The first member is our own.
-async fn give_to(members: [impl Taker; 3]) -> Infallible {
-    let (mut synced, mut rounds) = ([0; 3], 0);
-    let (mut last_index, mut last_began) = (0, Instant::now());
+async fn give_to([own, others @ ..]: [impl Taker; 3]) -> Infallible {
+    let mut others_synced = [(0, Instant::now()); 2];
+    let (mut last_index, mut last_began, mut rounds) = (0, Instant::now(), 0);
     loop {
-        let look = members[0].look().await;
-        let Some((index, true)) = look.filter(|(index, _)| synced != [*index; 3]) else {
+        let Some((index, true)) = own.look().await else {
             sleep(LOOK_INTERVAL).await;
             continue;
         };
         let rest = rest_between_turns(index.saturating_sub(last_index), last_began.elapsed());
         (last_index, last_began, rounds) = (index, Instant::now(), rounds + 1);
-        for (member, synced) in members.iter().zip(&mut synced) {
+        let may_repeat = rounds % ROUNDS_BETWEEN_SHRINKS == 0;
+        give_turn(&own, may_repeat).await;
+        sleep(rest).await;
+        for (other, (synced, at)) in others.iter().zip(&mut others_synced) {
+            let is_due = *synced + u64::from(ENTRIES_IN_A_ROUND / 4) <= index
+                || at.elapsed() >= QUIET_INTERVAL;
             // One that is far behind may be about to replace its database.
-            if let Ok(Some((applied, _))) = timeout(STATUS_PATIENCE, member.look()).await
-                && applied != *synced
+            if is_due
+                && let Ok(Some((applied, _))) = timeout(STATUS_PATIENCE, other.look()).await
                 && index <= applied + FAR_BEHIND
             {
-                let began = Instant::now();
-                member.sync().await;
-                if rounds % ROUNDS_BETWEEN_SHRINKS == 0 && began.elapsed() < QUICK_SYNC {
-                    member.sync().await;
-                }
-                *synced = applied;
+                give_turn(other, may_repeat).await;
+                (*synced, *at) = (applied, Instant::now());
             }
             sleep(rest).await;
         }
+    }
+}
+
+async fn give_turn(member: &impl Taker, may_repeat: bool) {
+    let began = Instant::now();
+    member.sync().await;
+    if may_repeat && began.elapsed() < QUICK_SYNC {
+        member.sync().await;
     }
 }
 
@@ -152,10 +162,16 @@ mod tests {
     async fn members_sync_in_turn_until_each_has_synced_the_last_write() {
         for sync_ms in [2, 900] {
             for syncs in syncs(sync_ms, 0, None).await {
-                assert!(matches!(syncs.iter().filter(|it| **it == 3000).count(), 1 | 2));
+                assert_eq!(syncs.last(), Some(&3000));
                 assert!(sync_ms > 2 || most_between(&syncs) < 64, "{syncs:?}");
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn followers_are_seldom_called_while_nothing_is_written() {
+        let [_, follower, _] = syncs(2, 0, None).await;
+        assert!(follower.iter().filter(|it| **it == 3000).count() <= 7);
     }
 
     #[tokio::test(start_paused = true)]
