@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future;
 use tokio::time::timeout;
 
 use super::answer::{Answer, FULL_KEY};
@@ -70,9 +71,13 @@ impl Quota {
 async fn is_over_quota_by(group: &Group, bytes: i64) -> Result<bool> {
     let answer = group.read(Vec::new(), Freshness::Linearizable, Duration::ZERO).await?;
     let Some(quota) = answer.state.exceeded_quota else { return Ok(false) };
-    // The guard removes the mark only a moment after room has been made.
-    let status = timeout(STATUS_PATIENCE, group.members[answer.place].status()).await;
-    Ok(!matches!(status, Ok(Ok(status)) if status.db_size_in_use - bytes < quota))
+    // The guard removes the mark only a moment after room has been made. It goes by the leader's size,
+    // and a follower's may be seconds old.
+    let of_leader = group.members.iter().map(|member| {
+        Box::pin(async move { member.status().await.ok().filter(|it| it.is_leader()).ok_or(()) })
+    });
+    let status = timeout(STATUS_PATIENCE, future::select_ok(of_leader)).await;
+    Ok(!matches!(status, Ok(Ok((status, _))) if status.db_size_in_use - bytes < quota))
 }
 
 /// Marks the group with the `quota` that it has exceeded, or clears the mark, unless it is already so.
