@@ -7,7 +7,7 @@ from judge import digest_of, may_have_acted, ok, original, refused
 from register import ANY, SOMETHING, AllBut, OrNone
 
 Entry = dict[str, Any]
-PROMISE_OF_ACT = {"members": "P54", "pushes": "P59", "takeover": "P60"}
+PROMISE_OF_ACT = {"members": "P54", "pushes": "P59", "teams": "P126", "takeover": "P60"}
 
 
 class Keys:

@@ -2,6 +2,7 @@
 import collections
 import json
 
+from histories import judge_clones
 from judge import Judge, digest_of, may_have_acted, ok, refused, size_of
 from keys import Keys
 
@@ -35,6 +36,8 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
                      "P58 answers for one commit id compared": 50},
          "pushes": {"acknowledged rename": 5, "P59 operations on keys": 500, "P59 amounts judged": 2, "P59 saved files read": 50, "P124 amounts judged": 16,
                     "P125 saved files read": 20},
+         "teams": {"P126 operations on keys": 300, "P126 clones judged": 10, "P126 saved files read": 40, "P57 conditions that failed": 5, "P125 runs of export judged": 1,
+                   "P127 forbidden requests judged": 10},
          "takeover": {"P60 operations on keys": 3000, "P60 bodies of keys compared": 300, "P57 uploads in parts": 5, "P57 copies": 10, "P60 runs of migrate verify judged": 1,
                       "P5 acknowledged commits found in the last log": 0, "P3 reads of a branch": 0},  # a store that takes over a bucket has no legacy hub to load
          "cells": {"P61 saved files read": 300, "P61 amounts judged": 2, "P61 runs of cell retire judged": 3},
@@ -52,6 +55,7 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
          "absentees": {"P121 saved files read": 300, "P121 amounts judged": 4, "P20 removed files refused": 10},
          "locks": {"P122 saved files read": 100, "P122 amounts judged": 8, "P122 runs of disk serve judged": 2},
          "shortages": {"P123 saved files read": 30, "P123 amounts judged": 3, "refusals that were fair": 3},
+         "zones": {"P128 saved files read": 300, "P128 amounts judged": 4, "P122 amounts judged": 1},
          "space": {"P36 amounts judged": 4, "P36 saved files read": 10}}
 
 
@@ -70,7 +74,7 @@ def effects(e):
 
 class Ledger(Judge):
     def checks(self):
-        return self.presence, self.contents, self.pulls, Keys(self).judge, self.answers, self.attempts, self.commands, self.outcomes, self.modes, self.memory, self.amounts, self.tolerances, self.failures
+        return self.presence, self.contents, self.pulls, Keys(self).judge, lambda: judge_clones(self), self.answers, self.attempts, self.commands, self.outcomes, self.modes, self.memory, self.amounts, self.tolerances, self.failures
 
     def faults_during(self, e):
         """A full disk excuses the load beside the act, and nothing of the act's own."""

@@ -120,6 +120,8 @@ def missed_plants_in_act(entries):
     def only_disks_struck(e):
         targets = [f["target"] for f in faults if f["t0"] - SLACK < e["t1"] and e["t0"] < f["t1"] + SLACK]
         return targets and all(target.startswith("disk") for target in targets)
+    first_ref = next((e for e in entries if e["op"] == "key-write" and ok(e) and e["key"].endswith(" main")), {})
+    first_listing = dict(found=[(first_ref.get("key"), first_ref.get("s3_etag"))])
     plants = {"a restore serves what was purged": ("read", lambda e: e["status"] == 404 and (e["identity"], e["etag"]) in repeated and e["t0"] > restores[-1]["t1"],
                                                   dict(status=200, whole=False, length=0, digest=digest(b""))),
               "a file vanishes": ("read", lambda e: ok(e) and e["commit"] == oldest, dict(status=404)),
@@ -133,13 +135,19 @@ def missed_plants_in_act(entries):
               "a key's byte is wrong": ("key-read", lambda e: "digest" in e, dict(digest="0" * 64)),
               "a key goes back": ("key-read", lambda e: ok(e) and e["key"] == first_key.get("key"), dict(s3_etag=first_key.get("s3_etag"))),
               "a commit id changes its meaning": ("key-resolve", lambda e: ok(e) and e["rev"] != "main" and (e["commit"], e["key"]) in shown, dict(value="0" * 64)),
+              "git shows a ref's first value": ("key-list", lambda e: ok(e) and e.get("tool") and first_ref.get("key") in e["watched"], first_listing),
+              "a clone lacks a commit": ("clone", ok, lambda e: dict(log=e["log"][:-1], files={path: it for path, it in e["files"].items() if path != e["log"][-1][1]})),
+              "a clone has a wrong file": ("clone", ok, lambda e: dict(files={**e["files"], min(e["files"]): "0" * 64})),
+              "an export lacks a commit": ("clone", lambda e: ok(e) and e["promise"] == "P125", lambda e: dict(log=e["log"][:-1])),
+              "an export lacks a file": ("read", lambda e: ok(e) and e["promise"] == "P125", dict(status=404)),
               "a node swells": ("memory", lambda e: True, dict(peak=1 << 20)),
-              "an amount is wrong": ("amount", lambda e: True, dict(found=-1)),
+              **{f"an amount of {promise} is wrong": ("amount", lambda e, promise=promise: e["promise"] == promise, dict(found=-1))
+                 for promise in {e["promise"] for e in entries if e["op"] == "amount"}},
               "a command ends otherwise": ("command", lambda e: e.get("expect") == e["exit"], dict(exit=99))}
     planted, missed = 0, []
     for name, (op, test, change) in plants.items():
         if entry := next((e for e in reversed(entries) if e["op"] == op and test(e)), None):
-            falsified = [{**e, **change} if e is entry else e for e in entries]
+            falsified = [{**e, **(change(e) if callable(change) else change)} if e is entry else e for e in entries]
             planted += 1
             missed += [name] * all(e["line"] != entry["line"] for _, _, e in Ledger(falsified).broken)
     return planted, missed

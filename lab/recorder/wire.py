@@ -211,9 +211,9 @@ class Client:
 
     # Paths, commits and refs.
 
-    def commit(self, repo, branch, changes, parent=None):
-        """`changes` maps each path to a File, or to None to delete it."""
-        title = self.unique()
+    def commit(self, repo, branch, changes, parent=None, title=None, outcome=None):
+        """`changes` maps each path to a File, or to None to delete it. The entry `outcome` is told how it ended."""
+        title = title or self.unique()
         lines = [("header", {"summary": title, **({"parentCommit": parent} if parent else {})})]
         for path, file in changes.items():
             lines.append(("deletedFile", {"path": path}) if file is None
@@ -223,6 +223,8 @@ class Client:
         with self.op("commit", repo=repo, rev=branch, title=title, parent=parent, changes={p: f and f.etag for p, f in changes.items()}) as entry:
             if reply := self.json(entry, "POST", f"/api/models/{repo}/commit/{branch}", body, {"Content-Type": "application/x-ndjson"}):
                 entry["commit"] = reply["commitOid"]
+        if outcome:
+            outcome.update({name: entry.get(name) for name in ("status", "ports", "unsent", "error", "commit")})
         return entry.get("commit")
 
     def resolve(self, repo, rev, path, method="HEAD", library=False):
