@@ -39,7 +39,7 @@ pub(crate) const TOLERATED_MISSES: f64 = 0.15;
 const MISSES_HALVE_IN: Duration = Duration::from_secs(5);
 
 /// How one cell has lately answered this node's GETs.
-pub(crate) struct Pulse {
+pub struct Pulse {
     /// For a GET of a few bytes.
     patience: Mutex<Duration>,
     /// A moving share, and when it was worked out.
@@ -58,11 +58,13 @@ impl Default for Pulse {
 }
 
 impl Pulse {
-    pub(crate) fn patience(&self, bytes: u64) -> Duration {
+    /// How long a GET of so many bytes is waited for before a second is sent.
+    pub fn patience(&self, bytes: u64) -> Duration {
         self.patience.lock().mul_f64(relative_request_time(bytes))
     }
 
-    pub(crate) fn room_to_repeat(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
+    /// `None` while too many bytes are being asked for twice.
+    pub fn room_to_repeat(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
         self.repeatable_bytes.try_acquire_many(bytes.min(MOST_REPEATED_BYTES.into()) as u32).ok()
     }
 
@@ -75,7 +77,8 @@ impl Pulse {
         self.move_misses_towards(1.0);
     }
 
-    pub(crate) fn note_answer(&self, bytes: u64, took: Duration) {
+    /// Takes in a GET that has succeeded.
+    pub fn note_answer(&self, bytes: u64, took: Duration) {
         self.move_misses_towards(0.0);
         let mut patience = self.patience.lock();
         let is_usual = 2 * took <= patience.mul_f64(relative_request_time(bytes));
@@ -95,7 +98,7 @@ pub fn relative_request_time(bytes: u64) -> f64 {
 }
 
 /// How many second requests this node may send, and when that was last worked out.
-pub(crate) struct Budget(Mutex<(f64, Instant)>);
+pub struct Budget(Mutex<(f64, Instant)>);
 
 impl Default for Budget {
     fn default() -> Self {
@@ -119,7 +122,7 @@ impl Budget {
     /// is `room`, which `second` keeps for as long as it needs.
     ///
     /// An outage on one side leaves the answer to the other, if that has begun.
-    pub(crate) async fn hedge<T, Room, F: Future<Output = Result<T>>>(
+    pub async fn hedge<T, Room, F: Future<Output = Result<T>>>(
         &self,
         patience: Duration,
         first: impl Future<Output = Result<T>>,

@@ -10,6 +10,7 @@ use tessera_disk::{Connector, VolumeId};
 use tessera_metadata::{Key, Metadata, Partition};
 use tessera_objects::{Bucket, Error, Payload, Result, may_start_volume_names, volume_in};
 
+use crate::hedge::Hedging;
 use crate::open::OpenVolumes;
 use crate::records::Records;
 
@@ -35,6 +36,7 @@ impl Default for Settings {
 pub struct Volumes {
     pub(crate) records: Arc<Records>,
     pub(crate) open: Arc<OpenVolumes>,
+    pub(crate) hedging: Arc<Hedging>,
     pub(crate) settings: Arc<Settings>,
     places: Arc<dyn Bucket>,
 }
@@ -49,7 +51,13 @@ impl Volumes {
         settings: Settings,
     ) -> Self {
         let records = Arc::new(Records::new(metadata, connector));
-        Self { records, open: Arc::default(), settings: settings.into(), places }
+        Self {
+            records,
+            open: Arc::default(),
+            hedging: Arc::default(),
+            settings: settings.into(),
+            places,
+        }
     }
 
     /// Reads the table of disks, and that of volumes unless it is long, so that few requests need look anything up.

@@ -10,12 +10,14 @@
 //! | how their volume is found, opened and closed | `open.rs` |
 //! | a write | `write.rs` |
 //! | a read, and what counts as an absence | `read.rs` |
+//! | a read that is slow | `hedge.rs` |
 //! | a listing or a deletion | `sweep.rs` |
 //! | what a node remembers of the tables | `records.rs` |
 //! | how it tells a slow disk from a dead one | `link.rs` |
 //! | how it hears of a dead one from others | `silent.rs` |
 
 mod bucket;
+mod hedge;
 mod link;
 mod open;
 mod read;

@@ -193,6 +193,12 @@ impl Link {
         self.usual_read().max(QUICK_READ) * (self.reads.load(Relaxed) + 1)
     }
 
+    /// Another holder has answered first, so this one's read is dropped before it can show how slow it is.
+    pub(crate) fn note_overtaken(&self, after: Duration) {
+        let usual = self.usual_read().max(after);
+        self.state.lock().usual_read = (usual, Instant::now());
+    }
+
     pub(crate) fn watch_read(&self, bytes: u64) -> WatchedRead<'_> {
         self.reads.fetch_add(1, Relaxed);
         WatchedRead { link: self, bytes, began: Instant::now() }

@@ -4,19 +4,18 @@
 //! deny it, and no other that answers has it (`models/disk_age.pml`). It is unreadable only if every holder on
 //! the current record has answered or been given up. Anything less is an outage.
 
-use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tessera_disk::{Disk, Error as DiskError, MAX_OBJECT_BYTES, VolumeId};
+use tessera_disk::{Disk, Error as DiskError, VolumeId};
 use tessera_objects::{Error, Result, relative_request_time};
 use tessera_runtime::random;
 use tokio::time::{sleep, timeout};
 
+use crate::hedge::FirstAsked;
 use crate::link::Link;
 use crate::records::Volume;
 use crate::{Volumes, unavailable};
@@ -48,20 +47,6 @@ struct Failures {
 
 #[tessera_runtime::boxed]
 impl Volumes {
-    pub(crate) async fn read_range(
-        &self,
-        id: VolumeId,
-        name: &str,
-        range: Range<u64>,
-    ) -> Result<Bytes> {
-        let bytes = range.end.saturating_sub(range.start).min(MAX_OBJECT_BYTES as u64);
-        let get = |disk: Arc<dyn Disk>| {
-            let range = range.clone();
-            async move { disk.get(id, name, range).await }
-        };
-        self.read(id, name, bytes, get).await
-    }
-
     pub(crate) async fn read_stamp(&self, id: VolumeId, name: &str) -> Result<String> {
         let stamp = |disk: Arc<dyn Disk>| async move { disk.stamp(id, name).await };
         let summary = self.read(id, name, 0, stamp).await?;
@@ -75,9 +60,21 @@ impl Volumes {
         bytes: u64,
         call: impl Fn(Arc<dyn Disk>) -> F + Sync,
     ) -> Result<T> {
+        self.read_beside(&FirstAsked::new(), id, name, bytes, call).await
+    }
+
+    pub(crate) async fn read_beside<T: Send, F: Future<Output = Result<T, DiskError>> + Send>(
+        &self,
+        first_asked: &FirstAsked,
+        id: VolumeId,
+        name: &str,
+        bytes: u64,
+        call: impl Fn(Arc<dyn Disk>) -> F + Sync,
+    ) -> Result<T> {
         let mut volume = self.records.volume(id).await?;
         loop {
-            let failures = match self.ask_holders(&volume, name, bytes, &call).await {
+            let failures = match self.ask_holders((&volume, first_asked), name, bytes, &call).await
+            {
                 Ok(answer) => return Ok(answer),
                 Err(failures) => failures,
             };
@@ -91,12 +88,18 @@ impl Volumes {
 
     async fn ask_holders<T: Send, F: Future<Output = Result<T, DiskError>> + Send>(
         &self,
-        volume: &Volume,
+        (volume, first_asked): (&Volume, &FirstAsked),
         name: &str,
         bytes: u64,
         call: &(impl Fn(Arc<dyn Disk>) -> F + Sync),
     ) -> Result<T, Failures> {
-        let mut waiting = self.best_first(volume).into_iter();
+        let mut waiting = self.best_first(volume);
+        if let Some(best) = waiting.first()
+            && first_asked.set(Arc::clone(best)).is_err()
+        {
+            waiting.sort_by_key(|holder| first_asked.get().is_some_and(|it| it.id == holder.id));
+        }
+        let mut waiting = waiting.into_iter();
         let (mut asked, mut failures) = (FuturesUnordered::new(), Failures::default());
         loop {
             let next = waiting.next();

@@ -297,3 +297,29 @@ async fn a_node_that_has_been_told_of_a_silent_disk_uses_it_only_if_there_is_no_
     put(&node, 21).await.unwrap();
     assert!(cluster.files(0).await.len() > stored.len());
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_first_read_of_a_frozen_stalled_or_slow_holder_is_in_time_for_a_short_pull() {
+    for fault in [Fault::Frozen, Fault::Stalled, Fault::Slow(Duration::from_millis(400))] {
+        let cluster = Cluster::start(3).await;
+        let (name, node) = (put(&cluster.node(), 0).await.unwrap(), cluster.node());
+        cluster.set(0, fault);
+        for _ in 0..20 {
+            let began = Instant::now();
+            assert_eq!(get(&node, &name).await.unwrap(), noise(0, 1000));
+            assert!(began.elapsed() < Duration::from_millis(60), "{:?}", began.elapsed());
+        }
+        assert!(cluster.take_calls("get").len() <= 22);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_reads_are_sent_twice_when_every_holder_is_slow() {
+    let cluster = Cluster::start(3).await;
+    let (name, node) = (put(&cluster.node(), 0).await.unwrap(), cluster.node());
+    (0..3).for_each(|machine| cluster.set(machine, Fault::Slow(Duration::from_millis(300))));
+    for _ in 0..20 {
+        futures::future::try_join_all((0..100).map(|_| get(&node, &name))).await.unwrap();
+    }
+    assert!(cluster.take_calls("get").len() < 2200);
+}

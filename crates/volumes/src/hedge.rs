@@ -1,0 +1,55 @@
+//! Sends a read that is unusually slow to another holder too, within a budget.
+//!
+//! A probe takes 0.3 s to show that a disk is dead, and never shows that it is slow. A short pull has 0.1 s.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use tessera_disk::{Disk, MAX_OBJECT_BYTES, VolumeId};
+use tessera_objects::{HedgeBudget, Pulse, Result};
+use tokio::time::Instant;
+
+use crate::Volumes;
+use crate::link::Link;
+
+/// It is one for all disks, since a node of a large cluster seldom reads the same one twice.
+#[derive(Default)]
+pub(crate) struct Hedging {
+    budget: HedgeBudget,
+    pulse: Pulse,
+}
+
+/// The holder that a read asked first. Its second request goes there last.
+pub(crate) type FirstAsked = OnceLock<Arc<Link>>;
+
+#[tessera_runtime::boxed]
+impl Volumes {
+    pub(crate) async fn read_range(
+        &self,
+        id: VolumeId,
+        name: &str,
+        range: Range<u64>,
+    ) -> Result<Bytes> {
+        let bytes = range.end.saturating_sub(range.start).min(MAX_OBJECT_BYTES as u64);
+        let (Hedging { budget, pulse }, first_asked) = (&*self.hedging, &FirstAsked::new());
+        let get = &|disk: Arc<dyn Disk>| {
+            let range = range.clone();
+            async move { disk.get(id, name, range).await }
+        };
+        let read = || async move {
+            let began = Instant::now();
+            let answer = self.read_beside(first_asked, id, name, bytes, get).await?;
+            pulse.note_answer(answer.len() as u64, began.elapsed());
+            Ok(answer)
+        };
+        let second = |room| async move {
+            let _room = room;
+            let answer = read().await?;
+            first_asked.get().inspect(|slow| slow.note_overtaken(pulse.patience(0)));
+            Ok(answer)
+        };
+        let room = || first_asked.get().and_then(|_| pulse.room_to_repeat(bytes));
+        budget.hedge(pulse.patience(bytes), read(), room, second).await
+    }
+}
