@@ -7,14 +7,16 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tessera_cache::{Keepers, Span};
 use tessera_runtime::Timestamp;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::members::Member;
 use crate::{PATH, PURPOSE, Peers, SIGNED_FOR};
 
 /// A keeper sends its headers before it looks for anything, so this times the node and not the store.
 const HEADERS_WITHIN: Duration = Duration::from_millis(400);
-/// Longer than a busy store takes, and shorter than a frozen keeper may hold up a reader.
+/// A keeper that has sent nothing for this long is asked whether it is still there.
+const SUSPICION: Duration = Duration::from_millis(300);
+/// One that is gets this long, which is more than a busy store takes.
 const SILENCE: Duration = Duration::from_secs(2);
 
 impl Keepers for Peers {
@@ -49,12 +51,24 @@ impl Peers {
         // From here on a failure may be the store's. Our own fetch will tell.
         let (mut pieces, mut missing) = (Vec::new(), span.range.end - span.range.start);
         let note_silence = |_: &_| self.members.note_silence(keeper, span.object_digest());
-        while let Some(piece) =
-            timeout(SILENCE, response.chunk()).await.inspect_err(note_silence).ok()?.ok()?
-        {
+        loop {
+            let piece = tokio::select! {
+                biased;
+                piece = timeout(SILENCE, response.chunk()) => piece.inspect_err(note_silence).ok()?.ok()?,
+                () = self.until_found_frozen(keeper) => return None,
+            };
+            let Some(piece) = piece else { break };
             missing = missing.checked_sub(piece.len() as u64)?;
             pieces.push(piece);
         }
         (missing == 0).then_some(pieces)
+    }
+
+    async fn until_found_frozen(&self, keeper: &Arc<Member>) {
+        sleep(SUSPICION).await;
+        if timeout(HEADERS_WITHIN, self.greet(&keeper.url)).await.is_ok() {
+            return std::future::pending().await;
+        }
+        self.members.note(keeper, None);
     }
 }

@@ -77,9 +77,13 @@ impl Peers {
 
     /// Opens a connection to each of a few peers, so that the first blocks need not wait for one.
     pub async fn connect(&self) {
-        let greet = |url| self.http.head(format!("{url}{PATH}/-")).send();
-        futures::future::join_all(self.members.some_urls(FIRST_CONNECTIONS).into_iter().map(greet))
-            .await;
+        let urls = self.members.some_urls(FIRST_CONNECTIONS);
+        futures::future::join_all(urls.iter().map(|url| self.greet(url))).await;
+    }
+
+    /// Returns once the peer has answered, or refused the connection.
+    async fn greet(&self, url: &str) {
+        self.http.head(format!("{url}{PATH}/-")).send().await.ok();
     }
 
     /// Replaces the list of live gateways. It may include this node.

@@ -115,6 +115,28 @@ async fn a_keeper_that_sends_only_headers_is_waited_for_once() {
 }
 
 #[tokio::test]
+async fn a_keeper_that_freezes_within_an_answer_is_asked_whether_it_is_there() {
+    static PROBES: AtomicUsize = AtomicUsize::new(0);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let frozen = Router::new().fallback(async |method: axum::http::Method| {
+        if method == axum::http::Method::HEAD {
+            PROBES.fetch_add(1, Ordering::Relaxed);
+            std::future::pending::<()>().await;
+        }
+        Body::from_stream(stream::pending::<std::io::Result<Bytes>>())
+    });
+    tokio::spawn(axum::serve(listener, frozen).into_future());
+    // On a busy machine the headers can come too late, and the keeper is then left at once.
+    let probed = async {
+        while PROBES.load(Ordering::Relaxed) == 0 {
+            assert_reads_everything(&gateways(std::slice::from_ref(&url)).await.1[0]).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(50), probed).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_download_that_must_stay_uses_keepers_only_once_others_want_the_same_bytes() {
     let signer = Signer::open(&Metadata::in_memory(1)).await.unwrap();
     let all = [0, 1, 2, 3].map(|number| {

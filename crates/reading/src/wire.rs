@@ -19,8 +19,10 @@ use tokio_util::io::StreamReader;
 
 use crate::{Answer, Passage, Stop};
 
-const HEARTBEAT: Duration = Duration::from_millis(500);
-const SILENCE: Duration = Duration::from_secs(3);
+const HEARTBEAT: Duration = Duration::from_millis(150);
+/// How many of those may be missed while a client waits, and otherwise. A pause of this node's own counts as one.
+const MISSED_BEFORE_A_CLIENT: usize = 5;
+const MISSED_OTHERWISE: usize = 20;
 const LARGEST_HEADER_BYTES: u32 = 1024;
 /// More than a stretch between two marks of the largest file.
 const LARGEST_PASSAGE_BYTES: u32 = 256 << 20;
@@ -60,11 +62,22 @@ pub fn send(answer: Answer) -> BoxStream<'static, Bytes> {
 }
 
 /// The answer that another node is sending. Silence, an early end and damage are all [`Stop::Lost`].
-pub fn receive(body: impl Stream<Item = io::Result<Bytes>> + Send + Unpin + 'static) -> Answer {
+pub fn receive(
+    body: impl Stream<Item = io::Result<Bytes>> + Send + Unpin + 'static,
+    is_for_client: bool,
+) -> Answer {
+    let most_missed = if is_for_client { MISSED_BEFORE_A_CLIENT } else { MISSED_OTHERWISE };
+    let until_silent = stream::unfold(body, move |mut body| async move {
+        for _ in 0..most_missed {
+            if let Ok(piece) = timeout(HEARTBEAT, body.next()).await {
+                return Some((piece?, body));
+            }
+        }
+        None
+    });
     let next = |mut body| async {
         loop {
-            let frame = timeout(SILENCE, read_frame(&mut body)).await;
-            let (header, bytes) = frame.ok().flatten().ok_or(Stop::Lost)?;
+            let (header, bytes) = read_frame(&mut body).await.ok_or(Stop::Lost)?;
             let after = match header {
                 Header::Waiting => continue,
                 Header::End(stop) => return stop.map_or(Ok(None), Err),
@@ -76,7 +89,7 @@ pub fn receive(body: impl Stream<Item = io::Result<Bytes>> + Send + Unpin + 'sta
             return Ok(Some((Passage { pieces: vec![bytes], after }, body)));
         }
     };
-    stream::try_unfold(StreamReader::new(body), next).boxed()
+    stream::try_unfold(StreamReader::new(until_silent.fuse().boxed()), next).boxed()
 }
 
 async fn read_frame(body: &mut (impl AsyncRead + Unpin)) -> Option<(Header, Bytes)> {
@@ -97,4 +110,29 @@ fn checksum(header: &[u8], pieces: &[Bytes]) -> u64 {
     digest.update(header);
     pieces.iter().for_each(|piece| digest.update(piece));
     digest.finalize()
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_waits_under_a_second_for_a_frozen_node_and_any_time_for_a_slow_one() {
+        let frames = || {
+            let passage = async {
+                sleep(Duration::from_secs(60)).await;
+                Ok(Passage { pieces: vec!["bytes".into()], after: None })
+            };
+            send(stream::once(passage).boxed())
+        };
+        let slow_link = frames().then(async |piece| sleep(3 * HEARTBEAT).map(|()| Ok(piece)).await);
+        assert!(matches!(receive(slow_link.boxed(), true).next().await, Some(Ok(_))));
+
+        let (frozen, began) = (frames().take(1).map(Ok).chain(stream::pending()), Instant::now());
+        assert!(matches!(receive(frozen, true).next().await, Some(Err(Stop::Lost))));
+        assert!(began.elapsed() < HEARTBEAT + Duration::from_millis(800));
+    }
 }

@@ -238,7 +238,7 @@ async fn a_hub_that_ignores_ranges_is_asked_once_and_a_slow_one_is_given_up() {
 async fn another_node_is_lost_if_its_frames_are_damaged_or_cease_but_not_while_it_waits() {
     let (_, file) = file_on(hub(1), 8);
     let frames = || wire::send(Readings::default().answer(&file, &checked(0..MIB), false).0);
-    let receive = |frames: stream::BoxStream<'static, _>| take(wire::receive(frames.map(Ok)));
+    let receive = |frames: stream::BoxStream<'static, _>| take(wire::receive(frames.map(Ok), true));
     assert!(matches!(receive(frames()).await, (MIB, 0, None)));
     let flip = |frame: Bytes| if frame.len() > 999 { vec![6; frame.len()].into() } else { frame };
     assert!(matches!(receive(frames().map(flip).boxed()).await, (0, 0, Some(Stop::Lost))));

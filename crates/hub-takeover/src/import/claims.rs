@@ -143,7 +143,9 @@ impl Claims<'_> {
                 Err(stop)
             }
         };
-        wire::receive(others.call(&owner.url, call)).or_else(unclaim_if_lost).boxed()
+        wire::receive(others.call(&owner.url, call), !call.awaits_import())
+            .or_else(unclaim_if_lost)
+            .boxed()
     }
 
     /// Returns once the owner's import has ended in any way, and its claim has gone.
