@@ -3,12 +3,14 @@
 //!
 //! A share is counted in volumes, which is known at once and also spreads the reads. Free space is a minute
 //! old, so it decides only where it differs widely.
+//!
+//! Volumes move a triple at a time. Otherwise each would make a new triple, whose loss together loses data.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessera_disk::{COPIES, DiskId, DiskRecord, VolumeId, VolumeRecord};
 
-use crate::plan::{Plan, Planner, distance, has_room, is_apart};
+use crate::plan::{Plan, Planner, has_room, is_apart};
 
 /// Disks whose shares differ by less than this factor are even.
 const TOLERANCE: f64 = 1.2;
@@ -34,6 +36,10 @@ impl Load<'_> {
 
     fn free(&self) -> f64 {
         self.disk.space.free_bytes as f64 / self.disk.space.total_bytes.max(1) as f64
+    }
+
+    fn may_give_any(&self, taker: &Self) -> bool {
+        self.may_give(taker, true) || self.may_give(taker, false)
     }
 
     /// Writers replace an open volume that is moved, so those go only to a disk that has next to nothing.
@@ -103,11 +109,15 @@ impl Planner<'_> {
         for taker in by_share.iter().filter(|it| self.may_fill(it.disk) && has_room(it.disk)) {
             let is_free = |load: &&&Load| !taken.contains(&load.disk.id);
             let fullest = by_space.iter().filter(is_free).take(GIVERS);
-            let mut givers = by_share.iter().rev().filter(is_free).take(GIVERS).chain(fullest);
-            let found =
-                givers.find_map(|giver| Some((giver.disk.id, self.best_move(giver, taker)?)));
+            let givers = by_share.iter().rev().filter(is_free).take(GIVERS).chain(fullest);
+            let mut givers = givers.filter(|it| it.may_give_any(taker)).peekable();
+            if givers.peek().is_none() || !is_free(&taker) {
+                continue;
+            }
+            let found = self.move_to_known_triple(&loads, taker, &taken).or_else(|| {
+                givers.find_map(|giver| Some((giver.disk.id, self.best_move(giver, taker)?)))
+            });
             if let Some((giver, (volume, plan))) = found
-                && is_free(&taker)
                 && moves.iter().all(|(other, _)| *other != volume)
             {
                 taken.extend([giver, taker.disk.id]);
@@ -117,25 +127,62 @@ impl Planner<'_> {
         moves
     }
 
-    fn best_move(&self, giver: &Load, taker: &Load) -> Option<(VolumeId, Plan)> {
-        let (may_give_open, may_give_sealed) =
-            (giver.may_give(taker, false), giver.may_give(taker, true));
-        let is_given =
-            |it: &&&VolumeRecord| may_give_sealed && it.is_sealed || may_give_open && !it.is_sealed;
-        let moves = giver.volumes.iter().filter(is_given).filter_map(|volume| {
-            let others = volume.holders.iter().filter(|it| it.disk != giver.disk.id);
-            let others = Vec::from_iter(others.filter_map(|it| self.fleet.get(it.disk)));
-            let shares_zone =
-                |disk: &DiskRecord| others.iter().any(|it| it.site.zone == disk.site.zone);
-            let is_fit = volume.disks().count() == COPIES
-                && self.fleet.copies(volume) == COPIES
-                && is_apart(taker.disk, &others)
-                && shares_zone(taker.disk) <= shares_zone(giver.disk);
-            let keepers = others.iter().map(|it| it.id).chain([taker.disk.id]).collect();
-            is_fit.then(|| (distance(volume, &others, taker.disk), volume.id, keepers))
-        });
-        moves.min().map(|(_, volume, keepers)| (volume, Plan { keepers, copies: COPIES }))
+    /// A move that adds no triple, since the taker already shares a volume with the two disks that stay.
+    fn move_to_known_triple(
+        &self,
+        loads: &BTreeMap<DiskId, Load>,
+        taker: &Load,
+        taken: &BTreeSet<DiskId>,
+    ) -> Option<(DiskId, (VolumeId, Plan))> {
+        let pairs = BTreeSet::from_iter(taker.volumes.iter().map(|it| others(it, taker.disk.id)));
+        pairs.iter().find_map(|pair| {
+            let shared = loads.get(pair.first()?)?.volumes.iter();
+            let mut shared =
+                shared.filter(|it| pair.iter().all(|disk| it.holding(*disk).is_some()));
+            shared.find_map(|volume| {
+                let giver = volume
+                    .disks()
+                    .find(|it| !pair.contains(it))
+                    .filter(|it| !taken.contains(it))?;
+                Some((giver, (volume.id, self.plan_move(volume, loads.get(&giver)?, taker)?)))
+            })
+        })
     }
+
+    /// It begins with the giver's smallest triple, which is the likeliest to go altogether.
+    fn best_move(&self, giver: &Load, taker: &Load) -> Option<(VolumeId, Plan)> {
+        let mut triples = BTreeMap::<_, Vec<_>>::new();
+        for volume in &giver.volumes {
+            triples.entry(others(volume, giver.disk.id)).or_default().push(*volume);
+        }
+        let mut triples = Vec::from_iter(triples.into_values());
+        triples.sort_by_key(Vec::len);
+        triples
+            .into_iter()
+            .flatten()
+            .find_map(|it| Some((it.id, self.plan_move(it, giver, taker)?)))
+    }
+
+    fn plan_move(&self, volume: &VolumeRecord, giver: &Load, taker: &Load) -> Option<Plan> {
+        if !giver.may_give(taker, volume.is_sealed) {
+            return None;
+        }
+        let others = others(volume, giver.disk.id);
+        let others = Vec::from_iter(others.iter().filter_map(|it| self.fleet.get(*it)));
+        let shares_zone =
+            |disk: &DiskRecord| others.iter().any(|it| it.site.zone == disk.site.zone);
+        let is_fit = volume.disks().count() == COPIES
+            && self.fleet.copies(volume) == COPIES
+            && is_apart(taker.disk, &others)
+            && shares_zone(taker.disk) <= shares_zone(giver.disk);
+        let keepers = others.iter().map(|it| it.id).chain([taker.disk.id]).collect();
+        is_fit.then_some(Plan { keepers, copies: COPIES })
+    }
+}
+
+/// A volume's holders but one.
+fn others(volume: &VolumeRecord, disk: DiskId) -> BTreeSet<DiskId> {
+    volume.holders.iter().map(|it| it.disk).filter(|it| *it != disk).collect()
 }
 
 #[cfg(test)]
@@ -176,6 +223,23 @@ mod tests {
         assert!((68..=92).contains(&counts[11]), "{counts:?}");
         let zone = |id| &disks.iter().find(|it| it.id == id).unwrap().site.zone;
         assert!(volumes.iter().all(|it| BTreeSet::from_iter(it.disks().map(zone)).len() == 3));
+    }
+
+    #[test]
+    fn filling_new_disks_adds_few_triples() {
+        let _seeded = tessera_runtime::simulation::enter(1, None);
+        let disks = disks(96);
+        let mut volumes = Vec::new();
+        // Each of the first 90 disks is in six triples, of ten volumes each.
+        for (first, step) in (0..90).flat_map(|first| [(first, 2), (first, 8)]) {
+            let triple = [0, 1, 2].map(|it| disks[(first + it * step) % 90].id);
+            volumes.extend((0..10).map(|_| VolumeRecord::new(0, triple).next(0)));
+        }
+        let counts = settle(&disks, &mut volumes);
+        assert!(counts[90..].iter().all(|it| *it >= 45), "{counts:?}");
+        let triples = BTreeSet::from_iter(volumes.iter().map(|it| BTreeSet::from_iter(it.disks())));
+        println!("{} triples", triples.len());
+        assert!(triples.len() <= 180 + 40, "{} triples", triples.len());
     }
 
     #[test]

@@ -107,7 +107,7 @@ pub(crate) fn has_room(disk: &DiskRecord) -> bool {
 }
 
 /// Volumes that keep the same disks prefer the same few spares, so that a repair adds few triples.
-pub(crate) fn distance(volume: &VolumeRecord, keepers: &[&DiskRecord], spare: &DiskRecord) -> u64 {
+fn distance(volume: &VolumeRecord, keepers: &[&DiskRecord], spare: &DiskRecord) -> u64 {
     let seed = keepers.iter().fold(0, |seed, it| seed ^ it.id.0);
     // Distances are never negative, and the bits of such numbers sort as the numbers do.
     spare.distance_from(seed, volume.id.number % SPARES_FOR_ONE_TRIPLE).to_bits()
