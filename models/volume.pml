@@ -5,7 +5,7 @@
  * holder, alive or not. WITH_TWO_REPAIRERS races two. Any disk may fail to answer anyone. The object may be deleted, and each
  * DELETE may be late or lost. A dropped holder erases its copy.
  *
- * Two faults happen. Disks are lost for good, and at most one fault is unseen: disk 0 restarts
+ * Two faults happen. Disks are lost for good or store wrong bytes that nobody reads back, and at most one fault is unseen: disk 0 restarts
  * without its latest synced writes, or a clone takes its place while the writer still reaches the
  * original. disk_age.pml shows that every other old, empty or swapped disk is found out.
  *
@@ -15,6 +15,7 @@
  * 3. No holder takes a write after it has been listed.
  * Each -DBUG_* removes one rule, and must break one of them. */
 #define ORIGINAL 5                           /* disk 0, once a clone has taken its place */
+#define NOWHERE 6
 #define IN(set, d) ((set >> d) & 1)
 #define COUNT(set) (IN(set, 0) + IN(set, 1) + IN(set, 2) + IN(set, 3) + IN(set, 4))
 
@@ -22,50 +23,67 @@
 byte named = 7, complete = 7, dropped, rev;
 bool isSealed;
 /* The disks. */
-byte has, sealed, listed, lost, harmed, faults;
+byte has, garbled, sealed, listed, lost, harmed, faults;
+byte writingAt = NOWHERE;
 bool isStarting, hadUnseenFault, isCloned;
 bool isAcknowledged, isUnneeded;
 
 #define ANSWERS(d) (!IN(lost, d) && !(d == 0 && isStarting))
 #define NEEDED (isAcknowledged && !isUnneeded)
 
-/* A holder checks its seal again in the step that gives the synced object its name. */
-inline put(d) {
-  atomic { if :: ANSWERS(d) && !IN(sealed, d) :: goto done fi };
+/* A holder looks at its seal only as a write begins. Wrong bytes have their name, and cannot be sent. */
+inline put(d, isReadBack) {
+  atomic { if :: ANSWERS(d) && !IN(sealed, d) -> writingAt = d :: goto done fi };
   atomic {
-#ifndef BUG_SEAL_CHECKED_ONLY_AT_FIRST
-    if :: ANSWERS(d) && !IN(sealed, d) :: else -> goto done fi;
-#endif
+    if :: writingAt != NOWHERE && !IN(lost, writingAt) :: else -> goto done fi;
+    assert(!IN(listed, writingAt));
     if
-    :: assert(!IN(listed, d)); has = has | 1 << d
-    :: skip                                  /* it stores other bytes, and says so at the read-back */
+    :: !isGarbledEverywhere -> has = has | 1 << writingAt
+    :: isGarbledEverywhere || isReadBack -> garbled = garbled | 1 << writingAt;
 #ifndef BUG_UNCHECKED_WRITE
-       ; goto done
+       if :: isReadBack -> goto done :: else fi
 #endif
-    fi }
+    :: !isReadBack && faults < 2 -> faults++; garbled = garbled | 1 << writingAt; harmed = harmed | 1 << writingAt
+    fi;
+    writingAt = NOWHERE }
 }
 
 active proctype writer() {
-  byte first;
-  atomic { if :: first = 0 :: isCloned -> first = ORIGINAL fi };
-  put(first);
-  put(1);
+  byte first, reader;
+  bool isGarbledEverywhere;                  /* by a cause that all three holders share */
+  atomic {
+    if :: first = 0 :: isCloned -> first = ORIGINAL fi;
+    if :: skip :: isGarbledEverywhere = true fi;
+    select(reader : 0 .. 2) };
+  put(first, reader == 0);
+  put(1, reader == 1);
 #ifndef BUG_TWO_ACKNOWLEDGEMENTS
-  put(2);
+  put(2, reader == 2);
+#else
+  reader != 2;
 #endif
   isAcknowledged = true;
-done: skip
+done: d_step { writingAt = NOWHERE; first = 0; reader = 0; isGarbledEverywhere = false }
 }
 
+/* A seal is not answered while a write is under way. */
 inline seal(d) {
-  atomic { if :: IN(holders, d) && ANSWERS(d) -> sealed = sealed | 1 << d; asked = asked | 1 << d :: skip fi }
+  atomic {
+    if
+    :: IN(holders, d) && ANSWERS(d)
+#ifndef BUG_SEAL_OVERTAKES_WRITE
+       && writingAt != d
+#endif
+       -> sealed = sealed | 1 << d; asked = asked | 1 << d
+    :: skip
+    fi }
 }
 
 inline list(d) {
   atomic {
     if
     :: IN(asked, d) && ANSWERS(d) -> heard = heard | 1 << d; listed = listed | 1 << d & 7;
-       isListed = isListed || IN(has, d)
+       isListed = isListed || IN((has | garbled), d)
     :: skip
     fi }
 }
@@ -152,10 +170,11 @@ end: do
        if :: has = has & ~2; harmed = harmed | 2 :: skip fi;
 #endif
        if
-       :: skip
-       :: !isCloned -> isCloned = true; sealed = sealed | IN(sealed, 0) << ORIGINAL
+       :: writingAt = (writingAt == 0 -> NOWHERE : writingAt)
+       :: !isCloned -> isCloned = true; sealed = sealed | IN(sealed, 0) << ORIGINAL;
+          writingAt = (writingAt == 0 -> ORIGINAL : writingAt)
        fi;
-       if :: has = has & ~1 :: skip fi;
+       if :: has = has & ~1; garbled = garbled & ~1 :: skip fi;
        sealed = sealed & ~1 };
      /* It reads the record before it takes writes. */
      wasSealed = isSealed;

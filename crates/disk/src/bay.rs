@@ -10,7 +10,7 @@ use tessera_runtime::{compute, random};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::holder::{Holder, Label, Verdict};
+use crate::holder::{Body, Holder, Label, Verdict};
 use crate::{Description, DiskId, Error, Medium, Membership, Reply, Request, Result, Site};
 
 /// How often a disk makes a new mark, unless a setting says otherwise. A disk that loses less
@@ -82,6 +82,15 @@ impl Bay {
         disk: DiskId,
         request: Request,
         body: Payload,
+    ) -> Result<(Reply, Payload)> {
+        self.pass_on(disk, request, Body::Plain(body)).await
+    }
+
+    pub(crate) async fn pass_on(
+        &self,
+        disk: DiskId,
+        request: Request,
+        body: Body,
     ) -> Result<(Reply, Payload)> {
         let is_hastened = matches!(request, Request::HastenMark);
         let needs_store = matches!(request, Request::Put { .. } | Request::Follow { .. });

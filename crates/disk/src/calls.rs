@@ -16,7 +16,7 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is the method of `Disk` with the same name")]
 pub enum Request {
-    Put { volume: VolumeId, name: String, summary: Summary },
+    Put { volume: VolumeId, name: String, summary: Summary, is_read_back: bool },
     Get { volume: VolumeId, name: String, range: Range<u64> },
     Stamp { volume: VolumeId, name: String },
     Verify { volume: VolumeId, name: String },
@@ -29,6 +29,7 @@ pub enum Request {
     Inventory { volume: VolumeId, prefix: String },
     AskPlace,
     HastenMark,
+    Inspect { volume: VolumeId, name: String },
 }
 
 /// An answer, without the bytes that go with it.
@@ -62,6 +63,7 @@ impl Request {
             Self::Inventory { .. } => "inventory",
             Self::AskPlace => "ask_place",
             Self::HastenMark => "hasten_mark",
+            Self::Inspect { .. } => "inspect",
         }
     }
 }
@@ -90,8 +92,9 @@ fn wrong_reply() -> Error {
 #[tessera_runtime::boxed]
 impl<L: Line> Disk for L {
     async fn put(&self, volume: VolumeId, name: &str, object: Object) -> Result<Fill> {
-        let request = Request::Put { volume, name: name.into(), summary: object.summary };
-        match self.call(request, object.payload).await? {
+        let Object { payload, summary, is_read_back } = object;
+        let request = Request::Put { volume, name: name.into(), summary, is_read_back };
+        match self.call(request, payload).await? {
             (Reply::Fill(fill), _) => Ok(fill),
             _ => Err(wrong_reply()),
         }
@@ -108,6 +111,14 @@ impl<L: Line> Disk for L {
 
     async fn verify(&self, volume: VolumeId, name: &str) -> Result<Summary> {
         ask!(self, Request::Verify { volume, name: name.into() }, Summary)
+    }
+
+    async fn inspect(&self, volume: VolumeId, name: &str, inspection: Bytes) -> Result<()> {
+        let request = Request::Inspect { volume, name: name.into() };
+        match self.call(request, inspection.into()).await? {
+            (Reply::Done, _) => Ok(()),
+            _ => Err(wrong_reply()),
+        }
     }
 
     async fn delete(&self, volume: VolumeId, name: &str) -> Result<()> {

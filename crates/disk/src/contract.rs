@@ -1,7 +1,7 @@
 //! What one disk promises, wherever it is.
 //!
-//! Invariant (saved): once `put` has returned, the object is synced, has been read back, and is in
-//! every later listing. Once `follow` has returned a sealed record, no `put` adds to the volume.
+//! Invariant (saved): once `put` has returned, the object is synced, has been read back if it was to be, and is
+//! in every later listing. Once `follow` has returned a sealed record, no `put` adds to the volume.
 //!
 //! Invariant (exact): no holder sends bytes other than those that were put. What happens to them on
 //! the way is for their reader to find, as with any bucket.
@@ -35,6 +35,10 @@ pub trait Disk: Send + Sync + 'static {
 
     /// The same, after reading and checking all of the object on the holder.
     async fn verify(&self, volume: VolumeId, name: &str) -> Result<Summary>;
+
+    /// Has the holder read and check some chunks of a pack, which then need not cross the network. The
+    /// `inspection` is [`tessera_formats::Inspection`]'s bytes. If a chunk fails, the error is `Damaged`.
+    async fn inspect(&self, volume: VolumeId, name: &str, inspection: Bytes) -> Result<()>;
 
     /// Removes an object, if there is one. It takes the second key.
     async fn delete(&self, volume: VolumeId, name: &str) -> Result<()>;
@@ -78,12 +82,19 @@ pub trait Connector: Send + Sync + 'static {
 pub struct Object {
     pub(crate) payload: Payload,
     pub(crate) summary: Summary,
+    pub(crate) is_read_back: bool,
 }
 
 impl Object {
     /// Computes the checksum, at some ten gigabytes a second. Clones share it.
     pub fn new(payload: Payload) -> Self {
-        Self { summary: frames::summarize(&payload), payload }
+        Self { summary: frames::summarize(&payload), payload, is_read_back: true }
+    }
+
+    /// The same for a holder that need not read it back, since another will.
+    #[must_use]
+    pub fn without_read_back(self) -> Self {
+        Self { is_read_back: false, ..self }
     }
 
     /// Its length and checksum.

@@ -3,11 +3,12 @@
 //! Invariant (exact): a frame's checksum covers the object's name and the frame's number, and each frame
 //! has the whole object's length. So one read shows rot, a misplaced block or a file that was cut short.
 
+use std::io::Read;
 use std::ops::Range;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use tessera_objects::{Bucket, Payload};
+use tessera_objects::{Bucket, Payload, Sectors};
 
 use crate::{Error, Result, Summary};
 
@@ -55,39 +56,84 @@ fn footer(
     footer
 }
 
-/// The pieces of each frame's content, with its checksum. They share the payload's bytes.
-fn divide(payload: &Payload) -> (Vec<Vec<Bytes>>, Vec<[u8; 4]>) {
+pub(crate) fn summarize(payload: &Payload) -> Summary {
     let bytes = payload.content_length() as u64;
-    let (mut source, mut part) = (payload.iter().cloned(), Bytes::new());
-    let frames = (0..frame_count(bytes)).map(|frame| {
-        let (mut pieces, mut wanted) =
-            (Vec::new(), CONTENT_BYTES.min(bytes - frame * CONTENT_BYTES) as usize);
-        while wanted > 0 {
-            if part.is_empty() {
+    let (mut source, mut part) = (payload.iter().map(|part| &part[..]), &[][..]);
+    let contents = (0..frame_count(bytes)).map(|frame| {
+        let mut wanted = CONTENT_BYTES.min(bytes - frame * CONTENT_BYTES) as usize;
+        checksum_of(std::iter::from_fn(|| {
+            if part.is_empty() && wanted > 0 {
                 part = source.next().expect("the payload is as long as it says");
             }
-            let piece = part.split_to(wanted.min(part.len()));
+            let piece = part.split_off(..wanted.min(part.len())).filter(|_| wanted > 0)?;
             wanted -= piece.len();
-            pieces.push(piece);
+            Some(piece)
+        }))
+    });
+    summary_of(bytes, &Vec::from_iter(contents))
+}
+
+/// An object's file while it is being filled. Each frame is summed while the processor's cache still has it,
+/// and the disk takes the file from where it lies. So memory is passed over only once.
+pub(crate) struct Draft {
+    file: Sectors,
+    bytes: u64,
+    /// How many frames have been handed out, and the checksums of those that have been filled.
+    begun: u64,
+    contents: Vec<[u8; 4]>,
+}
+
+impl Draft {
+    /// For an object of this length.
+    pub(crate) fn new(bytes: u64) -> Self {
+        let file = Sectors::new((bytes + frame_count(bytes) * FOOTER_BYTES) as usize);
+        Self { file, bytes, begun: 0, contents: Vec::new() }
+    }
+
+    /// One that has been filled with `payload`.
+    pub(crate) fn of(payload: &Payload) -> Self {
+        let mut draft = Self::new(payload.content_length() as u64);
+        let (mut source, mut part) = (payload.iter().map(|part| &part[..]), &[][..]);
+        while let Some(mut room) = draft.next_room() {
+            while !room.is_empty() {
+                if part.is_empty() {
+                    part = source.next().expect("the payload is as long as it says");
+                }
+                let copied = part.read(room).expect("memory can be read");
+                room = &mut room[copied..];
+            }
         }
-        let checksum = checksum_of(pieces.iter().map(|piece| &piece[..]));
-        (pieces, checksum)
-    });
-    frames.unzip()
-}
+        draft
+    }
 
-pub(crate) fn summarize(payload: &Payload) -> Summary {
-    summary_of(payload.content_length() as u64, &divide(payload).1)
-}
+    /// Where the object's next bytes go, if it has any more. The room before this one must have been filled.
+    pub(crate) fn next_room(&mut self) -> Option<&mut [u8]> {
+        if self.begun > self.contents.len() as u64 {
+            self.contents.push(checksum_of([&self.file[self.room(self.begun - 1)]]));
+        }
+        if self.begun == frame_count(self.bytes) {
+            return None;
+        }
+        let room = self.room(self.begun);
+        self.begun += 1;
+        Some(&mut self.file[room])
+    }
 
-/// The file for these bytes, which it shares, and their summary.
-pub(crate) fn encode(name: &str, payload: &Payload) -> (Payload, Summary) {
-    let (frames, contents) = divide(payload);
-    let summary = summary_of(payload.content_length() as u64, &contents);
-    let parts = (0..).zip(frames).zip(contents).flat_map(|((number, pieces), content)| {
-        pieces.into_iter().chain([Bytes::copy_from_slice(&footer(name, number, content, summary))])
-    });
-    (parts.collect(), summary)
+    fn room(&self, frame: u64) -> Range<usize> {
+        let start = (frame * FRAME_BYTES) as usize;
+        start..start + CONTENT_BYTES.min(self.bytes - frame * CONTENT_BYTES) as usize
+    }
+
+    /// The file that is to have this name, and the object's summary.
+    pub(crate) fn finish(mut self, name: &str) -> (Payload, Summary) {
+        assert!(self.contents.len() as u64 == frame_count(self.bytes), "it has not been filled");
+        let summary = summary_of(self.bytes, &self.contents);
+        for (number, content) in (0..).zip(&self.contents) {
+            let (end, footer) = (self.room(number).end, footer(name, number, *content, summary));
+            self.file[end..][..footer.len()].copy_from_slice(&footer);
+        }
+        (self.file.freeze().into(), summary)
+    }
 }
 
 /// One sound frame.
@@ -178,7 +224,10 @@ mod tests {
     async fn stored(length: u64) -> (MemoryBucket, Bytes, Bytes) {
         let content: Bytes = (0..length).map(|at| (at % 251) as u8).collect();
         let parts = content.chunks(7001).map(|part| content.slice_ref(part));
-        let file = Bytes::from(encode("a", &parts.collect()).0);
+        let payload = parts.collect();
+        let (file, summary) = Draft::of(&payload).finish("a");
+        assert_eq!(summary, summarize(&payload));
+        let file = Bytes::from(file);
         let bucket = MemoryBucket::default();
         bucket.put("a", file.clone().into()).await.unwrap();
         (bucket, content, file)

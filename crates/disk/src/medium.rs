@@ -73,7 +73,7 @@ impl Medium {
     /// Stores such a file, even on a full disk.
     pub(crate) async fn save(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let bytes = postcard::to_extend(value, vec![FORMAT]).expect("records serialize");
-        let (file, _) = frames::encode(name, &bytes.into());
+        let (file, _) = frames::Draft::of(&bytes.into()).finish(name);
         let put = async {
             // It gives up room that the reserve has held back, or takes that again.
             self.reserve.iter().for_each(|it| drop(it.admit(file.content_length() as u64)));

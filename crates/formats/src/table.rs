@@ -21,7 +21,7 @@ use crate::{ChunkSet, Error, MAX_PACK_CHUNKS, Result};
 const MAGIC: &[u8; 4] = b"TPAK";
 const VERSION: u8 = 1;
 const HEADER_BYTES: usize = 9;
-const ENTRY_BYTES: usize = 45;
+pub(crate) const ENTRY_BYTES: usize = 45;
 const TRAILER_BYTES: usize = 4;
 const FORMAT: &str = "pack's table";
 
@@ -143,13 +143,7 @@ impl Table {
         object.put_slice(MAGIC);
         object.put_u8(VERSION);
         object.put_u32_le(self.entries.len() as u32);
-        for entry in &self.entries {
-            object.put_slice(entry.hash.as_bytes());
-            object.put_u32_le(entry.plain_bytes);
-            object.put_u32_le(entry.span().len() as u32);
-            object.put_u32_le(entry.checksum);
-            object.put_u8(entry.codec as u8);
-        }
+        self.entries.iter().for_each(|entry| write_entry(entry, object));
         object.put_u32_le(checksum(object));
     }
 
@@ -180,7 +174,15 @@ impl Table {
     }
 }
 
-fn parse_entry(mut bytes: &[u8]) -> Option<Entry> {
+pub(crate) fn write_entry(entry: &Entry, out: &mut Vec<u8>) {
+    out.put_slice(entry.hash.as_bytes());
+    out.put_u32_le(entry.plain_bytes);
+    out.put_u32_le(entry.span().len() as u32);
+    out.put_u32_le(entry.checksum);
+    out.put_u8(entry.codec as u8);
+}
+
+pub(crate) fn parse_entry(mut bytes: &[u8]) -> Option<Entry> {
     let mut hash = [0; 32];
     bytes.copy_to_slice(&mut hash);
     let (plain_bytes, stored_bytes) = (bytes.get_u32_le(), bytes.get_u32_le());

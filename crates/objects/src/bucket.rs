@@ -57,6 +57,12 @@ pub trait Bucket: Send + Sync + 'static {
         false
     }
 
+    /// Whether a disk of a bucket with volumes has just read some `bytes` of an object, and found that
+    /// they pass an `inspection`. Whoever gets no such word must read them itself.
+    async fn vouches_for(&self, _name: &str, _bytes: u64, _inspection: Bytes) -> bool {
+        false
+    }
+
     /// The volume for a new object, if it has volumes. A put there may be [`Error::NeedsNewKey`].
     async fn choose_volume(&self) -> Result<Option<String>> {
         Ok(None)

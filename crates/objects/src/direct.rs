@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
@@ -20,32 +20,82 @@ pub(crate) const STEP_BYTES: usize = 4 << 20;
 /// Manifests are smaller, and are read back at once.
 pub(crate) const LEAST_DIRECT_BYTES: usize = 256 << 10;
 
+/// Memory that a disk can read and write directly. An object that lies in it is stored without a copy.
+pub struct Sectors {
+    buffer: Buffer,
+    span: Range<usize>,
+}
+
+impl Sectors {
+    /// So many bytes, all of which must be written.
+    pub fn new(length: usize) -> Self {
+        let buffer = Buffer::new(length + SECTOR_BYTES);
+        let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
+        Self { buffer, span: start..start + length }
+    }
+
+    /// The bytes, to be shared.
+    pub fn freeze(self) -> Bytes {
+        self.buffer.freeze().slice(self.span)
+    }
+}
+
+impl Deref for Sectors {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.buffer[self.span.clone()]
+    }
+}
+
+impl DerefMut for Sectors {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.buffer[self.span.clone()]
+    }
+}
+
 /// Writes `payload` to an empty file. The caller must still sync it.
 pub(crate) fn write(disk: &Disk, file: &mut File, payload: &Payload) -> io::Result<()> {
     let total = payload.content_length();
-    let step_bytes = total.min(STEP_BYTES).next_multiple_of(SECTOR_BYTES);
-    let mut buffer = Buffer::new(step_bytes + SECTOR_BYTES);
-    let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
-    let (step, mut filled) = (&mut buffer[start..][..step_bytes], 0);
-    if total >= LEAST_DIRECT_BYTES {
+    let is_direct = total >= LEAST_DIRECT_BYTES;
+    if is_direct {
         // A file system that refuses is written through the cache.
         set_direct(file, true).ok();
-        disk.defer_to_reads();
     }
+    let write_step = |step: &[u8]| {
+        let (sectors, rest) = step.as_chunks::<SECTOR_BYTES>();
+        if is_direct {
+            disk.defer_to_reads();
+        }
+        write_sectors(file, sectors.as_flattened())?;
+        if rest.is_empty() { Ok(()) } else { write_cached(file, rest) }
+    };
+    match payload.as_ref() {
+        [whole] if whole.as_ptr().addr().is_multiple_of(SECTOR_BYTES) => {
+            whole.chunks(STEP_BYTES).try_for_each(write_step)
+        }
+        _ => gather(payload, write_step),
+    }
+}
+
+/// Copies `payload` into memory for a disk, one step at a time.
+fn gather(payload: &Payload, mut write: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+    let (mut step, mut filled) = (Sectors::new(payload.content_length().min(STEP_BYTES)), 0);
     for mut part in payload.iter().map(|part| &part[..]) {
         while !part.is_empty() {
-            filled += part.read(&mut step[filled..])?;
-            if filled == step_bytes {
-                write_sectors(file, step)?;
-                disk.defer_to_reads();
+            if filled == step.len() {
+                write(&step)?;
                 filled = 0;
             }
+            filled += part.read(&mut step[filled..])?;
         }
     }
-    let (sectors, rest) = step[..filled].as_chunks::<SECTOR_BYTES>();
-    write_sectors(file, sectors.as_flattened())?;
+    write(&step[..filled])
+}
+
+fn write_cached(file: &mut File, bytes: &[u8]) -> io::Result<()> {
     set_direct(file, false)?;
-    file.write_all(rest)
+    file.write_all(bytes)
 }
 
 /// If the disk's sectors are larger, or a short write has left one half done, the cache takes over.
@@ -54,7 +104,7 @@ fn write_sectors(file: &mut File, mut bytes: &[u8]) -> io::Result<()> {
         match file.write(bytes) {
             Ok(written @ 1..) => bytes = &bytes[written..],
             Err(error) if error.kind() != ErrorKind::InvalidInput => return Err(error),
-            _ => return set_direct(file, false).and_then(|()| file.write_all(bytes)),
+            _ => return write_cached(file, bytes),
         }
     }
     Ok(())
@@ -65,12 +115,9 @@ pub(crate) fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
     let skipped = range.start as usize % SECTOR_BYTES;
     let (first, wanted) =
         (range.start - skipped as u64, skipped + (range.end - range.start) as usize);
-    let length = wanted.next_multiple_of(SECTOR_BYTES);
-    let mut buffer = Buffer::new(length + SECTOR_BYTES);
-    let start = buffer.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
-    let sectors = &mut buffer[start..][..length];
+    let mut sectors = Sectors::new(wanted.next_multiple_of(SECTOR_BYTES));
     set_direct(file, true).ok();
-    let filled = match file.read_at(sectors, first) {
+    let filled = match file.read_at(&mut sectors, first) {
         Err(error) if error.kind() == ErrorKind::InvalidInput => 0,
         outcome => outcome?,
     };
@@ -79,7 +126,7 @@ pub(crate) fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
         set_direct(file, false)?;
         file.read_exact_at(&mut sectors[filled..wanted], first + filled as u64)?;
     }
-    Ok(buffer.freeze().slice(start + skipped..start + wanted))
+    Ok(sectors.freeze().slice(skipped..wanted))
 }
 
 /// Drops a synced file from the cache. A refusal costs only memory.
@@ -108,8 +155,12 @@ mod tests {
     #[test]
     fn a_file_has_exactly_its_bytes_wherever_it_ends() {
         let all: Bytes = (0..2 * STEP_BYTES + 5000).map(|at| (at % 251) as u8).collect();
-        for length in [0, 1, LEAST_DIRECT_BYTES + 1, STEP_BYTES - 1, STEP_BYTES, all.len()] {
-            let parts = all[..length].chunks(44_001).map(|part| all.slice_ref(part));
+        let mut aligned = Sectors::new(all.len());
+        aligned.copy_from_slice(&all);
+        let all = aligned.freeze();
+        let lengths = [0, 1, LEAST_DIRECT_BYTES + 1, STEP_BYTES - 1, STEP_BYTES, all.len()];
+        for (length, part) in lengths.into_iter().flat_map(|it| [(it, 44_001), (it, all.len())]) {
+            let parts = all[..length].chunks(part).map(|part| all.slice_ref(part));
             let mut file = NamedTempFile::new().unwrap();
             write(&Disk::new(), file.as_file_mut(), &parts.collect()).unwrap();
             assert!(std::fs::read(file.path()).unwrap() == all[..length], "{length} bytes");

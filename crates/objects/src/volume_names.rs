@@ -3,6 +3,8 @@
 //! Such a name is `PREFIXvol.VOLUME-ENDING`, so it begins and ends as it would in any other cell. A pack's
 //! prefix is `XX/HASH-`, where `XX` is two hexadecimal digits. A temporary object's is a folder.
 
+use bytes::Bytes;
+
 use crate::{Cell, ObjectKey, Objects, Result};
 
 /// The folder of the collector's marks, which are large, short-lived and read by ranges.
@@ -58,6 +60,18 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// Whether a put of `key` succeeds only after the cell has itself read the object back.
     pub fn is_read_back_by_cell(&self, key: &ObjectKey) -> bool {
         self.has_volumes(key.cell) && volume_in(&key.name).is_some()
+    }
+
+    /// Whether the cell of `key` [inspects](crate::Bucket::vouches_for) chunks where they lie. With two copies
+    /// a plain read is better, since that can turn to the other cell.
+    pub fn inspects_in_place(&self, key: &ObjectKey) -> bool {
+        self.is_read_back_by_cell(key) && self.layout().copies == 1 && !self.is_retired(key.cell)
+    }
+
+    /// Has it do so.
+    pub async fn vouches_for(&self, key: &ObjectKey, bytes: u64, inspection: Bytes) -> bool {
+        let Ok(cell) = self.open_cell(key.cell) else { return false };
+        cell.bucket.vouches_for(&key.name, bytes, inspection).await
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use tessera_disk::{Connector, VolumeId};
+use tessera_disk::{Connector, Disk, VolumeId};
 use tessera_metadata::{Key, Metadata, Partition};
 use tessera_objects::{Bucket, Error, Payload, Result, may_start_volume_names, volume_in};
 
@@ -138,6 +138,15 @@ impl Bucket for Volumes {
 
     fn has_volumes(&self) -> bool {
         true
+    }
+
+    async fn vouches_for(&self, name: &str, bytes: u64, inspection: Bytes) -> bool {
+        let Ok(Some(id)) = volume_of(name) else { return false };
+        let inspect = |disk: Arc<dyn Disk>| {
+            let inspection = inspection.clone();
+            async move { disk.inspect(id, name, inspection).await }
+        };
+        self.read(id, name, bytes, inspect).await.is_ok()
     }
 
     async fn choose_volume(&self) -> Result<Option<String>> {

@@ -53,7 +53,7 @@ impl Volumes {
         Ok(format!("{}-{:016x}", summary.bytes, summary.checksum))
     }
 
-    async fn read<T: Send, F: Future<Output = Result<T, DiskError>> + Send>(
+    pub(crate) async fn read<T: Send, F: Future<Output = Result<T, DiskError>> + Send>(
         &self,
         id: VolumeId,
         name: &str,

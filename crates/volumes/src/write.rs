@@ -1,7 +1,7 @@
 //! Writes an object to its volume (`models/volume.pml`).
 //!
 //! Invariant (saved): a write succeeds only if each of the three holders of the open volume has synced
-//! the object and read it back. Their set never changes while it is open, so an old record is as good as a new one.
+//! the object, and one has read it back. Their set never changes while it is open, so an old record is as good as a new one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tessera_disk::{COPIES, Error as DiskError, Fill, Object, VolumeId};
 use tessera_objects::{Error, Payload, Result};
-use tessera_runtime::background;
+use tessera_runtime::{background, random};
 use tokio::time::sleep;
 
 use crate::Volumes;
@@ -35,7 +35,13 @@ impl Volumes {
             ..LEAST_BYTES_FOR_A_THREAD => Object::new(payload),
             _ => background(move || Object::new(payload)).await,
         };
-        let writes = volume.holders.iter().map(|it| self.write_to(it, id, name, object.clone()));
+        // Each disk has its turns, so one that stores wrong bytes is soon found out.
+        let reader = usize::from(random::<u16>()) % COPIES;
+        let writes = volume.holders.iter().enumerate().map(|(number, holder)| {
+            let object = object.clone();
+            let object = if number == reader { object } else { object.without_read_back() };
+            self.write_to(holder, id, name, object)
+        });
         let fills = try_join_all(writes).await?;
         self.close_if_filled(volume, fills[0]);
         Ok(())

@@ -4,6 +4,7 @@
 //! record. So the record's mark is always on the true disk, and on no copy from before that mark.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use serde::{Deserialize, Serialize};
 use tessera_metadata::Identity;
@@ -23,6 +24,13 @@ pub(crate) struct Label {
     pub(super) last: Proof,
     /// The marks made since. A swap that timed out may still land, so there can be several.
     pending: Vec<u128>,
+}
+
+/// Checks of the label, one at a time: how many have begun, and the number of the last that has passed.
+#[derive(Default)]
+pub(super) struct SharedCheck {
+    begun: AtomicU64,
+    passed: tokio::sync::Mutex<u64>,
 }
 
 /// What a mark has shown.
@@ -133,6 +141,19 @@ impl Holder {
         };
         let swap = tessera_runtime::Reserve::open_to(metadata.put_if(&key, version, &record));
         Ok(swap.await?.is_committed().then_some(Verdict::Current))
+    }
+
+    /// Like [`Self::check_label`], but any check that begins from now on will do. Every node asks the places.
+    pub(super) async fn check_label_with_others(&self) -> Result<()> {
+        let SharedCheck { begun, passed } = &self.shared_check;
+        let too_early = begun.load(SeqCst);
+        let mut passed = passed.lock().await;
+        if *passed <= too_early {
+            let number = begun.fetch_add(1, SeqCst) + 1;
+            self.check_label().await?;
+            *passed = number;
+        }
+        Ok(())
     }
 
     /// Makes sure that the medium has not been emptied, unmounted or put back while we ran.

@@ -1,6 +1,6 @@
 //! How a disk gets an object from the other holders of its volume, for a repair or a scrub.
 //!
-//! Invariant (saved): a copy is checked against its writer's checksum, synced and read back, like any write.
+//! Invariant (saved): a copy is checked against its writer's checksum, synced and read back.
 
 use std::sync::Arc;
 
@@ -9,9 +9,9 @@ use tessera_objects::Payload;
 use tessera_runtime::random;
 use tokio::time::{Duration, Instant, timeout};
 
-use super::Holder;
 use super::objects::file_of;
-use crate::{Disk, DiskRecord, DiskState, Error, Mended, Object, Result, VolumeId, frames};
+use super::{Body, Holder};
+use crate::{Disk, DiskRecord, DiskState, Error, Mended, Result, Summary, VolumeId, frames};
 
 /// Each piece may come from another holder, so copies that have rotted in different places still make one.
 const PIECE_BYTES: u64 = 2 << 20;
@@ -48,7 +48,7 @@ impl Holder {
         if !is_held() {
             return Err(Error::NotHeld { volume: id });
         }
-        self.store(&file, fetched?).await.map(|()| mended)
+        self.store(&file, fetched?, true).await.map(|()| mended)
     }
 
     async fn sources(&self, id: VolumeId) -> Result<Sources> {
@@ -74,7 +74,7 @@ impl Holder {
         id: VolumeId,
         name: &str,
         file: &str,
-    ) -> Result<Object> {
+    ) -> Result<(Body, Summary)> {
         let stamp = |disk: Arc<dyn Disk>| async move { disk.stamp(id, name).await };
         let own = |range| frames::read(&*self.medium.bucket, file, range);
         let summary = match sources.ask(name, stamp).await {
@@ -93,7 +93,7 @@ impl Holder {
                 }
             });
         }
-        Ok(Object { payload: Payload::from_iter(parts), summary })
+        Ok((Body::Plain(Payload::from_iter(parts)), summary))
     }
 }
 

@@ -10,18 +10,21 @@ mod objects;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tessera_metadata::{Identity, Metadata};
 use tessera_objects::Payload;
 use tessera_places::Shelf;
 use tokio::sync::RwLock;
 
+use self::age::SharedCheck;
 pub(crate) use self::age::{Label, Verdict};
 use self::following::Volume;
+use crate::frames::Draft;
 use crate::{
-    Connector, Description, DiskId, Error, Medium, Object, Reply, Request, Result, Site, VolumeId,
+    Connector, Description, DiskId, Error, Medium, Reply, Request, Result, Site, VolumeId,
 };
 
 /// What a disk needs of its store.
@@ -35,6 +38,22 @@ pub struct Membership {
     pub connector: Arc<dyn Connector>,
 }
 
+/// The bytes that come with a request.
+pub(crate) enum Body {
+    Plain(Payload),
+    /// An object, which was received straight into its file's frames.
+    Framed(Draft),
+}
+
+impl Body {
+    fn plain(self) -> Result<Bytes> {
+        match self {
+            Self::Plain(payload) => Ok(payload.into()),
+            Self::Framed(_) => Err(Error::invalid("only an object comes in frames")),
+        }
+    }
+}
+
 pub(crate) struct Holder {
     pub(crate) id: DiskId,
     start: u64,
@@ -44,6 +63,9 @@ pub(crate) struct Holder {
     /// As it is on the medium.
     label: Mutex<Label>,
     marking: tokio::sync::Mutex<()>,
+    shared_check: SharedCheck,
+    /// Whether something has not read back as it was written. From then on everything is read back.
+    has_miswritten: AtomicBool,
     /// The store to which it has proved its age.
     proved: Mutex<Option<Membership>>,
     volumes: Mutex<BTreeMap<VolumeId, Arc<Volume>>>,
@@ -59,7 +81,7 @@ impl Holder {
         let volumes = Mutex::new(Volume::load_all(&medium, label.store).await?);
         let (id, label) = (label.id, Mutex::new(label));
         let shelf = Shelf::new(medium.bucket.clone(), &id.to_string());
-        let (marking, proved, is_retired) = Default::default();
+        let (marking, shared_check, has_miswritten, proved, is_retired) = Default::default();
         Ok(Some(Arc::new(Self {
             id,
             start: tessera_runtime::random(),
@@ -68,6 +90,8 @@ impl Holder {
             shelf,
             label,
             marking,
+            shared_check,
+            has_miswritten,
             proved,
             volumes,
             is_retired,
@@ -102,18 +126,21 @@ impl Holder {
     pub(crate) async fn answer(
         self: Arc<Self>,
         request: Request,
-        body: Payload,
+        body: Body,
     ) -> Result<(Reply, Payload)> {
         let reply = match request {
             Request::Get { volume, name, range } => {
                 return Ok((Reply::Done, self.get(volume, &name, range).await?));
             }
-            Request::Put { volume, name, summary } => {
-                let object = Object { payload: body, summary };
-                Reply::Fill(
-                    self.change(move |it| async move { it.put(volume, &name, object).await })
-                        .await?,
-                )
+            Request::Put { volume, name, summary, is_read_back } => {
+                let put = self.change(move |it| async move {
+                    it.put(volume, &name, (body, summary), is_read_back).await
+                });
+                Reply::Fill(put.await?)
+            }
+            Request::Inspect { volume, name } => {
+                self.inspect(volume, &name, &body.plain()?).await?;
+                Reply::Done
             }
             Request::Stamp { volume, name } => Reply::Summary(self.stamp(volume, &name).await?),
             Request::Verify { volume, name } => Reply::Summary(self.verify(volume, &name).await?),
@@ -138,8 +165,8 @@ impl Holder {
             Request::AskPlace => {
                 let answer = self.change(move |it| async move {
                     let is_proved = it.proved.lock().is_some();
-                    let answer = it.shelf.answer(body.into(), is_proved).await;
-                    it.check_label().await.map(|()| answer)
+                    let answer = it.shelf.answer(body.plain()?, is_proved).await;
+                    it.check_label_with_others().await.map(|()| answer)
                 });
                 return Ok((Reply::Done, answer.await?.into()));
             }

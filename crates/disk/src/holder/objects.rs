@@ -1,18 +1,20 @@
 //! Writing, reading, listing and deleting a volume's objects on one disk.
 //!
 //! Invariant (saved): a write holds the volume steady from its look at the seal until its object has been
-//! read back. "Not found" is said only by a complete holder whose age is proved and whose label is in place.
+//! stored. "Not found" is said only by a complete holder whose age is proved and whose label is in place.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::TryStreamExt;
+use tessera_formats::Inspection;
 use tessera_objects::Payload;
-use tessera_runtime::{compute, fault};
+use tessera_runtime::{background, compute, fault};
 
-use super::Holder;
-use crate::{Error, Fill, MAX_OBJECT_BYTES, Object, Result, Summary, VolumeId, frames};
+use super::{Body, Holder};
+use crate::frames::Draft;
+use crate::{Error, Fill, MAX_OBJECT_BYTES, Result, Summary, VolumeId, frames};
 
 /// What file systems allow in one name.
 const MAX_FILE_NAME_BYTES: usize = 255;
@@ -42,8 +44,14 @@ pub(super) fn file_of(volume: VolumeId, name: &str) -> Result<String> {
 
 #[tessera_runtime::boxed]
 impl Holder {
-    pub(super) async fn put(&self, id: VolumeId, name: &str, object: Object) -> Result<Fill> {
-        let (file, volume, bytes) = (file_of(id, name)?, self.volume(id), object.summary.bytes);
+    pub(super) async fn put(
+        &self,
+        id: VolumeId,
+        name: &str,
+        object: (Body, Summary),
+        is_read_back: bool,
+    ) -> Result<Fill> {
+        let (file, volume, bytes) = (file_of(id, name)?, self.volume(id), object.1.bytes);
         self.membership()?;
         let trusts_own_seal = fault::planted("BUG_TRUST_OWN_SEAL") && volume.says(|_| true);
         if !volume.is_followed.load(SeqCst) && !trusts_own_seal {
@@ -57,29 +65,39 @@ impl Holder {
             return Err(Error::NotHeld { volume: id });
         }
         fault::gate("disk-write").await;
-        self.store(&file, object).await?;
+        self.store(&file, object, is_read_back).await?;
         let mut fill = volume.fill.lock();
         *fill = Fill { bytes: fill.bytes + bytes, objects: fill.objects + 1 };
         Ok(*fill)
     }
 
-    /// Checks an object as it arrived, syncs it, and reads it back.
-    pub(super) async fn store(&self, file: &str, object: Object) -> Result<()> {
-        let (name, summary, length) =
-            (file.to_owned(), object.summary, object.payload.content_length());
-        if length > MAX_OBJECT_BYTES {
-            return Err(Error::invalid("the object is too large for a disk"));
-        }
-        let encode = move || frames::encode(&name, &object.payload);
-        let (encoded, arrived) =
-            if length < LEAST_BYTES_TO_HAND_OFF { encode() } else { compute(encode).await };
+    /// Checks an object as it arrived, syncs it, and may read it back.
+    pub(super) async fn store(
+        &self,
+        file: &str,
+        (body, summary): (Body, Summary),
+        is_read_back: bool,
+    ) -> Result<()> {
+        let draft = match body {
+            Body::Framed(draft) => draft,
+            Body::Plain(payload) if payload.content_length() > MAX_OBJECT_BYTES => {
+                return Err(Error::invalid("the object is too large for a disk"));
+            }
+            Body::Plain(payload) if payload.content_length() < LEAST_BYTES_TO_HAND_OFF => {
+                Draft::of(&payload)
+            }
+            Body::Plain(payload) => compute(move || Draft::of(&payload)).await,
+        };
+        let (encoded, arrived) = draft.finish(file);
         if arrived != summary {
             return Err(Error::unavailable("the object was damaged on its way"));
         }
         self.medium.bucket.put(file, encoded).await?;
-        if !fault::planted("BUG_UNCHECKED_WRITE")
+        if (is_read_back || self.has_miswritten.load(SeqCst))
+            && !fault::planted("BUG_UNCHECKED_WRITE")
             && frames::verify(&*self.medium.bucket, file).await != Ok(summary)
         {
+            self.has_miswritten.store(true, SeqCst);
             return Err(Error::unavailable("the object did not read back as it was written"));
         }
         self.check_label().await
@@ -94,6 +112,18 @@ impl Holder {
         let file = file_of(id, name)?;
         let read = || frames::read(&*self.medium.bucket, &file, range.clone());
         Ok(self.look(id, name, read).await?.0)
+    }
+
+    pub(super) async fn inspect(
+        self: &Arc<Self>,
+        id: VolumeId,
+        name: &str,
+        inspection: &[u8],
+    ) -> Result<()> {
+        let inspection = Inspection::parse(inspection).map_err(Error::invalid)?;
+        let stored = self.get(id, name, inspection.span()).await?;
+        let is_sound = background(move || inspection.passes(stored.as_ref())).await;
+        is_sound.then_some(()).ok_or_else(|| Error::Damaged { name: name.into() })
     }
 
     pub(super) async fn stamp(self: &Arc<Self>, id: VolumeId, name: &str) -> Result<Summary> {

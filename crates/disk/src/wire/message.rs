@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use super::Connection;
 use crate::MAX_OBJECT_BYTES;
+use crate::frames::Draft;
 
 /// Within a message, the other end may stand still for this long.
 const LONGEST_STALL: Duration = Duration::from_secs(15);
@@ -98,6 +99,18 @@ pub(super) async fn receive_body(
         true => Err(malformed("a message was damaged on its way")),
         false => Ok(body.freeze().into()),
     }
+}
+
+/// Receives an object straight into the frames of its file.
+pub(super) async fn receive_object(
+    connection: &mut Connection,
+    pending: Pending,
+) -> io::Result<Draft> {
+    let mut draft = Draft::new(pending.bytes as u64);
+    while let Some(room) = draft.next_room() {
+        fill(connection, room).await?;
+    }
+    Ok(draft)
 }
 
 async fn fill(connection: &mut Connection, mut rest: &mut [u8]) -> io::Result<()> {

@@ -19,6 +19,7 @@ use tokio_rustls::TlsAcceptor;
 use super::greeting::{self, Rights};
 use super::metrics::Metrics;
 use super::{Answer, Call, Connection, Key, buffered, message};
+use crate::holder::Body;
 use crate::{Bay, DiskId, Error, MAX_OBJECT_BYTES, Reply, Request, Result};
 
 const GREETING_TIME: Duration = Duration::from_secs(5);
@@ -29,8 +30,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const MOST_REQUEST_BYTES: usize = 4096;
 /// A read with no end is usually of a manifest. Only if it is longer than this is room made for any object.
 const OPEN_READ_BYTES: u64 = 4 << 20;
-/// Calls at once on one disk: reads, writes, checks of whole objects, repairs, all others, and the logs.
-const TURNS: [usize; 6] = [32, 16, 8, 2, 16, 32];
+/// Calls at once on one disk: reads, writes, checks of whole objects, repairs, all others, the logs, and inspections.
+const TURNS: [usize; 7] = [32, 16, 8, 2, 16, 32, 16];
 
 /// Gives the certificate in use, which may be renewed.
 pub type Acceptor = Arc<dyn Fn() -> TlsAcceptor + Send + Sync>;
@@ -67,6 +68,7 @@ fn kind_of(request: &Request) -> usize {
         Request::Mend { .. } => 3,
         // No listing or sealing of volumes may hold up the logs.
         Request::AskPlace => 5,
+        Request::Inspect { .. } => 6,
         _ => 4,
     }
 }
@@ -83,7 +85,7 @@ async fn room_in(gate: &Gate, bytes: u64) -> Option<Turn> {
 #[tessera_runtime::boxed]
 impl Server {
     /// The most threads that the calls to one disk can block.
-    pub const THREADS_FOR_ONE_DISK: usize = 96;
+    pub const THREADS_FOR_ONE_DISK: usize = 122;
 
     /// A server of whatever disks are in these bays. Someone else must [tend](Bay::tend) them.
     pub fn new(bays: &[Arc<Bay>], settings: ServerSettings) -> Arc<Self> {
@@ -144,7 +146,14 @@ impl Server {
             let (call, pending) = timeout(IDLE_TIME, head).await??;
             let (began, is_checked) = (Instant::now(), Call::is_checked(&call));
             let _room_for_request = room_in(&self.incoming, pending.bytes as u64).await;
-            let body = message::receive_body(&mut connection, pending, is_checked).await?;
+            let body = match call {
+                Call::Disk(_, Request::Put { .. }) => {
+                    Body::Framed(message::receive_object(&mut connection, pending).await?)
+                }
+                _ => {
+                    Body::Plain(message::receive_body(&mut connection, pending, is_checked).await?)
+                }
+            };
             let Call::Disk(disk, request) = call else {
                 let census = self.bays.iter().filter_map(|(bay, _)| bay.describe()).collect();
                 message::send(&mut connection, &Answer::Census(census), &Payload::new(), true)
@@ -167,7 +176,7 @@ impl Server {
         &self,
         disk: DiskId,
         request: Request,
-        body: Payload,
+        body: Body,
         rights: Rights,
     ) -> Result<((Reply, Payload), Option<Turn>)> {
         let mut room = None;
@@ -177,7 +186,7 @@ impl Server {
                     let room = room_in(&self.outgoing, OPEN_READ_BYTES).await;
                     let range = range.start..range.start.saturating_add(OPEN_READ_BYTES);
                     let first = Request::Get { volume: *volume, name: name.clone(), range };
-                    let answer = self.call(disk, first, Payload::new()).await?;
+                    let answer = self.call(disk, first, Body::Plain(Payload::new())).await?;
                     if (answer.1.content_length() as u64) < OPEN_READ_BYTES {
                         return Ok((answer, room));
                     }
@@ -187,9 +196,9 @@ impl Server {
             }
             Request::Delete { .. } if rights != Rights::Delete => return Err(needs_delete_key()),
             // To give an object other bytes would be to delete it.
-            Request::Put { volume, name, summary } if rights != Rights::Delete => {
+            Request::Put { volume, name, summary, .. } if rights != Rights::Delete => {
                 let stamp = Request::Stamp { volume: *volume, name: name.clone() };
-                match self.call(disk, stamp, Payload::new()).await {
+                match self.call(disk, stamp, Body::Plain(Payload::new())).await {
                     Ok((Reply::Summary(present), _)) if present == *summary => {}
                     Ok(_) => return Err(needs_delete_key()),
                     Err(Error::NotFound { .. } | Error::Damaged { .. }) => {}
@@ -201,17 +210,12 @@ impl Server {
         Ok((self.call(disk, request, body).await?, room))
     }
 
-    async fn call(
-        &self,
-        disk: DiskId,
-        request: Request,
-        body: Payload,
-    ) -> Result<(Reply, Payload)> {
+    async fn call(&self, disk: DiskId, request: Request, body: Body) -> Result<(Reply, Payload)> {
         let found = self.bays.iter().find(|(bay, _)| bay.id() == Some(disk));
         let (bay, turns) = found.ok_or(Error::NoSuchDisk { disk })?;
         let turn = timeout(QUEUE_TIME, turns[kind_of(&request)].acquire()).await;
         let _turn = turn.map_err(|_| Error::unavailable("it is overloaded, or hangs"))?;
-        bay.answer(disk, request, body).await
+        bay.pass_on(disk, request, body).await
     }
 }
 

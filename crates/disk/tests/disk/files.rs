@@ -100,8 +100,12 @@ async fn a_write_or_a_copy_that_does_not_read_back_is_not_acknowledged() {
     rig.prove(0).await.unwrap();
     let volume = rig.volume().await;
     rig.disk(1).put(volume, "a", object(5)).await.unwrap();
-    let written = rig.disk(0).put(volume, "a", object(5)).await.map(drop);
-    for outcome in [written, rig.disk(0).mend(volume, "a").await.map(drop)] {
+    let (disk, unread) = (rig.disk(0), object(5).without_read_back());
+    disk.put(volume, "b", unread.clone()).await.unwrap();
+    let written = disk.put(volume, "a", object(5)).await.map(drop);
+    // A disk that has once been found out is no longer trusted.
+    let trusted = disk.put(volume, "c", unread).await.map(drop);
+    for outcome in [written, trusted, disk.mend(volume, "a").await.map(drop)] {
         assert!(outcome.unwrap_err().to_string().contains("did not read back"));
     }
 }
@@ -110,7 +114,12 @@ async fn a_write_or_a_copy_that_does_not_read_back_is_not_acknowledged() {
 async fn bytes_that_differ_from_their_writers_checksum_are_not_stored() {
     let rig = Rig::in_memory().await;
     let volume = rig.volume().await;
-    let put = Request::Put { volume, name: "a".into(), summary: object(5).summary() };
+    let put = Request::Put {
+        volume,
+        name: "a".into(),
+        summary: object(5).summary(),
+        is_read_back: false,
+    };
     assert!(rig.bays[0].answer(rig.id(0), put, vec![9; 5].into()).await.is_err());
     assert_eq!(rig.disk(0).list(volume, "").await.unwrap(), []);
 }

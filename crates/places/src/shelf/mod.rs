@@ -105,7 +105,13 @@ impl Inner {
                 return Ok(Outcome::Described(standing.clone()));
             }
             Call::Read { name, up_to_bytes } => {
-                let (entry, body) = self.read(&name, up_to_bytes).await?;
+                // Every node keeps reading the claims, whose names say all that there is to them.
+                let known = self.index.lock().get(&name).copied();
+                let is_empty = |it: &Entry| !it.is_damaged && it.content == Some(Content::of(&[]));
+                let (entry, body) = match known.filter(is_empty) {
+                    Some(entry) => (Some(entry), Some(Bytes::new())),
+                    None => self.read(&name, up_to_bytes).await?,
+                };
                 return Ok(Outcome::Read(entry, body));
             }
             Call::List { prefix, after, only_tombstones } => {

@@ -30,6 +30,14 @@ pub(crate) enum Fault {
     WrongKey,
 }
 
+/// Bytes that were sent to the disks, that they were asked to read back, and that they sent.
+#[derive(Default)]
+pub(crate) struct Traffic {
+    pub(crate) sent: usize,
+    pub(crate) read_back: usize,
+    pub(crate) received: usize,
+}
+
 #[derive(Clone)]
 pub(crate) struct Cluster {
     pub(crate) metadata: Metadata,
@@ -39,6 +47,7 @@ pub(crate) struct Cluster {
     places: Arc<MemoryBucket>,
     faults: Arc<Mutex<BTreeMap<DiskId, Fault>>>,
     calls: Arc<Mutex<Vec<(DiskId, &'static str)>>>,
+    pub(crate) traffic: Arc<Mutex<Traffic>>,
 }
 
 impl Cluster {
@@ -58,8 +67,8 @@ impl Cluster {
             disks.join(&bay, &metadata, identity).await.unwrap();
             machines.push((bay.id().unwrap(), files));
         }
-        let (places, faults, calls) = Default::default();
-        Self { metadata, machines, disks, places, faults, calls }
+        let (places, faults, calls, traffic) = Default::default();
+        Self { metadata, machines, disks, places, faults, calls, traffic }
     }
 
     /// A node that knows nothing yet, on the first machine.
@@ -136,7 +145,13 @@ impl Line for Faulty {
             (Some(Fault::Full), Request::Put { .. }) => return Err(Error::Full),
             (Some(Fault::Full), _) => {}
         }
-        cluster.disks.line(record).call(request, body).await
+        cluster.traffic.lock().sent += body.content_length();
+        if let Request::Put { is_read_back: true, .. } = request {
+            cluster.traffic.lock().read_back += body.content_length();
+        }
+        let answer = cluster.disks.line(record).call(request, body).await?;
+        cluster.traffic.lock().received += answer.1.content_length();
+        Ok(answer)
     }
 }
 

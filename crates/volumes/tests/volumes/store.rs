@@ -96,6 +96,37 @@ async fn a_new_pack_is_not_read_back_across_the_network_and_survives_any_two_dis
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_byte_crosses_the_network_three_times_and_a_reused_one_never() {
+    let cluster = Cluster::start(3).await;
+    let (store, repository) = (store_on(&cluster, &[]), repository());
+    write_to(&store, repository, 0).await.unwrap();
+    let new = std::mem::take(&mut *cluster.traffic.lock());
+    assert!(new.read_back >= file(0).len() && new.read_back < file(0).len() + 1000);
+    assert_eq!((new.sent, new.received), (3 * new.read_back, 0));
+
+    let root = write_to(&store.reopen(Default::default()), repository, 0).await.unwrap();
+    let reused = std::mem::take(&mut *cluster.traffic.lock());
+    assert!(!cluster.take_calls("inspect").is_empty());
+    assert!(reused.sent + reused.received < file(0).len() / 20);
+    assert_reads(&store, &[root]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_inherits_no_chunk_that_was_wrong_before_it_reached_the_disks() {
+    let cluster = Cluster::start(3).await;
+    let (store, repository) = (store_on(&cluster, &[]), repository());
+    write_to(&store, repository, 0).await.unwrap();
+    let records: Vec<_> = store.metadata().scan_table::<PackRecord>().try_collect().await.unwrap();
+    let object = &records[0].1.value.object;
+    let mut bytes = store.objects().get_whole(object).await.unwrap().to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    store.objects().put(object, bytes.into()).await.unwrap();
+    let root = write_to(&store.reopen(Default::default()), repository, 0).await.unwrap();
+    assert!(!cluster.take_calls("inspect").is_empty());
+    assert_reads(&store, &[root]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn uploads_go_on_without_one_machine_of_four_and_what_they_abandon_is_collected() {
     for fault in [Fault::Killed, Fault::Frozen, Fault::Stalled, Fault::Full, Fault::WrongKey] {
         let cluster = Cluster::start(4).await;

@@ -62,6 +62,11 @@ pub(crate) async fn tell(world: &Arc<World>) {
         }
         plot.reclaim_everything(&node).await;
         collect(&node, Duration::ZERO, Duration::ZERO).await;
+        if !disks.packs_left().is_empty() {
+            // A copy that a repair made as its object was being deleted is left to the next collection.
+            sleep(STORM).await;
+            collect(&node, Duration::ZERO, Duration::ZERO).await;
+        }
         if let Some(file) = disks.packs_left().first() {
             world.violate(Promise::Progress, format!("{file} is left on a disk"));
         }
