@@ -67,16 +67,13 @@ done: d_step { writingAt = NOWHERE; first = 0; reader = 0; isGarbledEverywhere =
 }
 
 /* A seal is not answered while a write is under way. */
-inline seal(d) {
-  atomic {
-    if
-    :: IN(holders, d) && ANSWERS(d)
-#ifndef BUG_SEAL_OVERTAKES_WRITE
-       && writingAt != d
+#ifdef BUG_SEAL_OVERTAKES_WRITE
+#define IS_STEADY(d) true
+#else
+#define IS_STEADY(d) (writingAt != d)
 #endif
-       -> sealed = sealed | 1 << d; asked = asked | 1 << d
-    :: skip
-    fi }
+inline seal(d) {
+  atomic { if :: IN(holders, d) && ANSWERS(d) && IS_STEADY(d) -> sealed = sealed | 1 << d; asked = asked | 1 << d :: skip fi }
 }
 
 inline list(d) {

@@ -84,6 +84,9 @@ pub struct Node {
     /// The highest format level that it knows.
     #[serde(default, deserialize_with = "or_default")]
     pub format_level: FormatLevel,
+    /// Whether it has a key for the store's own disks.
+    #[serde(default, deserialize_with = "or_default")]
+    pub has_disk_key: bool,
 }
 
 /// Reads a field that a heartbeat may end before. One of version 0.1 ends sooner still, so it is padded
@@ -118,6 +121,7 @@ impl Node {
             objection: None,
             unreached: None,
             format_level: FormatLevel::NEWEST,
+            has_disk_key: false,
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tessera_metadata::Identity;
 use tessera_objects::Payload;
+use tessera_places::Sender;
 use tessera_runtime::{compute, random};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -28,14 +29,15 @@ pub struct Bay {
     /// What came of the latest attempt to prove its age, once there has been one.
     outcome: Mutex<Option<Result<()>>>,
     has_changed: Notify,
+    is_hastened: Notify,
 }
 
 #[tessera_runtime::boxed]
 impl Bay {
     /// A bay whose medium `open` gives. That is called again whenever the disk may have been replaced.
     pub fn new(site: Site, open: impl Fn() -> Result<Medium> + Send + Sync + 'static) -> Arc<Self> {
-        let (holder, outcome, has_changed) = Default::default();
-        Arc::new(Self { site, open: Arc::new(open), holder, outcome, has_changed })
+        let (holder, outcome, has_changed, is_hastened) = Default::default();
+        Arc::new(Self { site, open: Arc::new(open), holder, outcome, has_changed, is_hastened })
     }
 
     /// Where it is.
@@ -76,14 +78,14 @@ impl Bay {
         self.load().await
     }
 
-    /// Answers one call, if the disk that it names is here.
+    /// Answers one call of someone who has both keys, if the disk that it names is here.
     pub async fn answer(
         &self,
         disk: DiskId,
         request: Request,
         body: Payload,
     ) -> Result<(Reply, Payload)> {
-        self.pass_on(disk, request, Body::Plain(body)).await
+        self.pass_on(disk, request, Body::Plain(body), Sender::Deleter).await
     }
 
     pub(crate) async fn pass_on(
@@ -91,14 +93,18 @@ impl Bay {
         disk: DiskId,
         request: Request,
         body: Body,
+        sender: Sender,
     ) -> Result<(Reply, Payload)> {
         let is_hastened = matches!(request, Request::HastenMark);
         let needs_store = matches!(request, Request::Put { .. } | Request::Follow { .. });
         let holder = self.holder.lock().clone().filter(|holder| holder.id == disk);
-        let answer = holder.ok_or(Error::NoSuchDisk { disk })?.answer(request, body).await;
+        let answer = holder.ok_or(Error::NoSuchDisk { disk })?.answer(request, body, sender).await;
         // The next mark shows whether the disk or the store is another by now.
         match answer {
-            Ok(_) if is_hastened => self.has_changed.notify_one(),
+            Ok(_) if is_hastened => {
+                self.has_changed.notify_one();
+                self.is_hastened.notify_one();
+            }
             Err(Error::NoSuchDisk { .. }) => self.has_changed.notify_one(),
             Err(Error::Unavailable { .. } | Error::Misconfigured { .. }) if needs_store => {
                 self.has_changed.notify_one();
@@ -106,6 +112,11 @@ impl Bay {
             _ => {}
         }
         answer
+    }
+
+    /// Returns when a restore has asked for a mark. The store may then have to be opened anew.
+    pub async fn until_hastened(&self) {
+        self.is_hastened.notified().await;
     }
 
     /// Proves the disk's age, at once and then at each `interval`. It never returns.

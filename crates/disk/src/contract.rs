@@ -146,6 +146,8 @@ pub struct Description {
     pub store: u128,
     /// That store's epoch when the disk last proved its age.
     pub epoch: u64,
+    /// It has seen that store count at least so many of its marks, in that epoch.
+    pub marks: u64,
     /// Where it is now.
     pub site: Site,
     /// Its size, and what is free.

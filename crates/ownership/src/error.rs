@@ -34,6 +34,11 @@ pub enum Error {
     )]
     Copied,
     #[error(
+        "this metadata store is older than its own disks, so it has been rolled back or is a copy; \
+         use the current one, or else run `tessera backup restore` or `tessera backup take-over`"
+    )]
+    OlderThanDisks,
+    #[error(
         "the store has {used} cells, but the settings name only {configured}; add the others to \
          [[cells]], in their order. If the last was never made, because its `cell add` failed, \
          its section is `retired = true`"
@@ -97,9 +102,10 @@ impl Error {
             Self::Objects(error) => error.kind(),
             Self::Disk(error) => error.kind(),
             Self::Unconfirmed { .. } => ErrorKind::Retry,
-            Self::Copied | Self::AddedMeanwhile { .. } | Self::StillACell { .. } => {
-                ErrorKind::Conflict
-            }
+            Self::Copied
+            | Self::OlderThanDisks
+            | Self::AddedMeanwhile { .. }
+            | Self::StillACell { .. } => ErrorKind::Conflict,
             Self::NoRoom { .. } | Self::Unmentioned { .. } => ErrorKind::Full,
             Self::CellsLeftOut { .. }
             | Self::EmptyCell { .. }

@@ -11,6 +11,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
+use tessera_metadata::Metadata;
+
+use crate::register::Register;
+use crate::{Error, Result};
 
 /// Where an embedded metadata store is kept. A rename within a file system does not change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,10 +32,20 @@ struct FileId {
     created: Option<Duration>,
 }
 
+#[tessera_runtime::boxed]
 impl Location {
     /// The location of a metadata file, and of its directory of objects if it has one.
     pub fn of(metadata: &Path, objects: Option<&Path>) -> io::Result<Self> {
         Ok(Self { metadata: FileId::of(metadata)?, objects: objects.map(FileId::of).transpose()? })
+    }
+
+    /// Fails unless this is the file in which `metadata` says that it lives.
+    pub async fn check_is_original(self, metadata: &Metadata) -> Result<()> {
+        let recorded = metadata.get(&Register::key()).await?.and_then(|it| it.value.location);
+        match recorded.is_some_and(|original| self.is_rival_of(original, true)) {
+            true => Err(Error::Copied),
+            false => Ok(()),
+        }
     }
 
     /// Whether this is another file that would use the same objects. A copy of a whole data

@@ -3,7 +3,7 @@
 //!
 //! Invariant (saved): a write's version is greater than that of any write acknowledged before it began.
 //! A read that finds the latest version at fewer than three places writes it to three before it answers,
-//! if it can reach three, so that no later read goes back behind it.
+//! if it can and may, so that no later read goes back behind it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,7 +17,7 @@ use tessera_runtime::{fault, random};
 
 use crate::copies::{ENTRIES_AT_ONCE, Latest, Listing, damaged, merge, unexpected};
 use crate::protocol::{Call, Content, Entry, Outcome, Version};
-use crate::quorum::{Answer, Attempt, Failure, View, believed};
+use crate::quorum::{Answer, Attempt, Failure, View, believed, is_refusal};
 use crate::{COPIES, PlacesBucket};
 
 /// Every place sends an entry of up to this length with its first answer.
@@ -78,8 +78,8 @@ impl PlacesBucket {
 
     async fn write_back(&self, view: &View, name: &str, latest: &Latest) -> Attempt<()> {
         match self.write_quorum(view, &self.copy_of(view, name, latest).await?).await {
-            // A cluster that is full still serves reads.
-            Err(Failure::Error(Error::Full)) => Ok(()),
+            // A cluster that is full still serves reads, and so does a node that cannot pass a deletion on.
+            Err(Failure::Error(error)) if is_refusal(&error) => Ok(()),
             written => written,
         }
     }

@@ -26,5 +26,5 @@ mod sweep;
 pub use list::{COPIES, Directory, ListNumber, MOST_PLACES, Member, PlaceLink, PlaceList, choose};
 pub use local_directory::LocalDirectory;
 pub use quorum::PlacesBucket;
-pub use shelf::Shelf;
+pub use shelf::{Sender, Shelf};
 pub use sweep::Swept;

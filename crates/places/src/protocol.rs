@@ -124,6 +124,8 @@ pub(crate) enum Outcome {
     Refused(Standing),
     Full,
     Failed(String),
+    /// It would destroy something, and the sender may not.
+    Denied,
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {

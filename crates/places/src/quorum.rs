@@ -28,6 +28,9 @@ pub(crate) const GRACE: Duration = Duration::from_millis(250);
 const LONG_GRACE: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(50);
 
+const DENIAL: &str = "removing a backup or an entry of the logs, or replacing one of their disks, \
+                      needs TESSERA_DISK_DELETE_KEY";
+
 /// Calls go on after their caller has had enough answers. A frozen place holds no more memory than this.
 const KIB_UNDER_WAY: u32 = 128 << 10;
 const KIB_FOR_EACH_CALL: u32 = 128;
@@ -111,6 +114,11 @@ pub(crate) fn unavailable(cause: impl Into<String>) -> Error {
     Error::Unavailable { cause: cause.into() }
 }
 
+/// Whether a place has answered that it is full, or that this node may not delete.
+pub(crate) fn is_refusal(error: &Error) -> bool {
+    matches!(error, Error::Full | Error::Misconfigured { .. })
+}
+
 /// The answers to some calls, and the failure that matters most among the rest.
 pub(crate) struct Gathered<T> {
     pub(crate) answers: Vec<Answer<T>>,
@@ -123,7 +131,8 @@ impl<T> Gathered<T> {
         let count = believed(&self.answers);
         let cause = match self.failure {
             _ if count >= needed => return Ok(self.answers),
-            Some(failure @ (Failure::Stale | Failure::Error(Error::Full))) => return Err(failure),
+            Some(Failure::Stale) => return Err(Failure::Stale),
+            Some(Failure::Error(error)) if is_refusal(&error) => return Err(error.into()),
             Some(Failure::Error(Error::Unavailable { cause })) => cause,
             Some(Failure::Error(error)) => error.to_string(),
             None if count < self.answers.len() => "another has not proved its age".to_owned(),
@@ -158,7 +167,7 @@ pub(crate) async fn gather<T>(
             Some(Err(failure)) => {
                 let weight = |it: &Failure| match it {
                     Failure::Stale => 2,
-                    Failure::Error(error) => u8::from(matches!(error, Error::Full)),
+                    Failure::Error(error) => u8::from(is_refusal(error)),
                 };
                 let left = matches!(failure, Failure::Stale).then_some(GRACE);
                 all.failure = all.failure.into_iter().chain([failure]).max_by_key(weight);
@@ -324,6 +333,7 @@ impl PlacesBucket {
         match outcome {
             Outcome::Refused(_) => Err(Failure::Stale),
             Outcome::Full => Err(Error::Full.into()),
+            Outcome::Denied => Err(Error::Misconfigured { cause: DENIAL.into() }.into()),
             Outcome::Failed(cause) => Err(failed(cause).into()),
             value => Ok(Answer {
                 member: member.clone(),

@@ -38,15 +38,20 @@ impl DiskServers {
 
     /// Starts one more, whose machine is called `disk-NUMBER`.
     pub async fn add(&mut self) -> Result<()> {
-        let (name, disk) = (format!("disk-{}", self.servers.len()), self.disk(self.servers.len()));
-        let address = free_address()?;
-        std::fs::create_dir(&disk)?;
+        let number = self.servers.len();
+        std::fs::create_dir(self.disk(number))?;
+        self.servers.push(self.launch(number, self.data.path())?.start().await?);
+        Ok(())
+    }
+
+    /// A server of that machine's disk, for the store in `data`.
+    pub fn launch(&self, number: usize, data: &Path) -> Result<Launch> {
+        let (name, disk, address) = (format!("disk-{number}"), self.disk(number), free_address()?);
         let launch = Launch::new(&name, binary("tessera")?, disk.with_extension("log"))
             .args(["disk", "serve", "--machine", &name, "--listen", &address.to_string()])
-            .args([Path::new("--disk"), &disk, Path::new("--data"), self.data.path()])
+            .args([Path::new("--disk"), &disk, Path::new("--data"), data])
             .envs(Self::KEYS);
-        self.servers.push(launch.ready_when(Ready::Listening(address)).start().await?);
-        Ok(())
+        Ok(launch.ready_when(Ready::Listening(address)))
     }
 
     /// The folder of one server's disk.

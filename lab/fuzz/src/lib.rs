@@ -4,6 +4,7 @@
 //! The tests run each for a moment on random changes to its seeds. `cargo xtask fuzz` runs the same
 //! functions under libFuzzer and AddressSanitizer, for as long as you like.
 
+mod disk;
 mod git;
 mod legacy;
 mod memory;
@@ -40,6 +41,7 @@ pub const TARGETS: &[Target] = &[
     git::PUSH,
     git::COMMIT,
     git::FETCH,
+    disk::WIRE,
 ];
 
 /// What any input may cost, which is room for a few chunks and a request's fixed needs.

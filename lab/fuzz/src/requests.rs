@@ -59,7 +59,7 @@ fn simulate_on<T>(runtime: &Runtime, seed: u64, story: impl Future<Output = T>) 
     runtime.block_on(story)
 }
 
-fn simulate<T>(story: impl Future<Output = T>) -> T {
+pub(crate) fn simulate<T>(story: impl Future<Output = T>) -> T {
     simulate_on(&paused_runtime(), 0, story)
 }
 

@@ -6,9 +6,10 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tessera_copies::{Order, Progress, Waiting};
 use tessera_objects::{Cell, CellState};
+use tessera_runtime::ErrorKind;
 use tessera_store::StoredLayout;
 
-use crate::{Admin, Result};
+use crate::{Admin, Error, NodeState, Result};
 
 /// The store's layout, without any cell's keys.
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,6 +64,20 @@ async fn show(State(admin): State<Admin>) -> Result<Json<Cells>> {
 }
 
 async fn order(State(admin): State<Admin>, Json(order): Json<Order>) -> Result<Json<Cells>> {
+    if matches!(&order, Order::Add { settings, .. } if settings.disks) {
+        require_disk_keys(&admin).await?;
+    }
     admin.copies.obey(order).await?;
     show(State(admin)).await
+}
+
+/// A bucket's keys travel with the layout, but that of the disks does not.
+async fn require_disk_keys(admin: &Admin) -> Result<()> {
+    let mut nodes = admin.nodes().await?;
+    nodes.retain(|it| it.state != NodeState::Silent && !it.has_disk_key);
+    let names = Vec::from_iter(nodes.into_iter().map(|it| it.name)).join(", ");
+    let fix = format!(
+        "give TESSERA_DISK_KEY to {names} first, or no pack on the disks can be read there"
+    );
+    names.is_empty().then_some(()).ok_or_else(|| Error::new(ErrorKind::Invalid, fix))
 }

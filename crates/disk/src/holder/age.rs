@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::Identity;
 use tessera_runtime::{Timestamp, fault, random};
+use tokio_util::sync::CancellationToken;
 
 use super::{Holder, Membership};
 use crate::{DiskId, DiskRecord, DiskState, Error, Medium, Proof, Result};
@@ -89,10 +90,13 @@ impl Label {
 impl Holder {
     /// Makes a new mark, and reports the disk's site and space with it.
     pub(crate) async fn mark(self: Arc<Self>, membership: Membership) -> Result<Verdict> {
+        // A mark that waits for a store which is gone must not hold up those for its successor.
+        let abandoned = CancellationToken::new();
+        let _when_the_caller_leaves = abandoned.clone().drop_guard();
         self.change(move |holder| async move {
             let _turn = holder.marking.lock().await;
             loop {
-                if let Some(verdict) = holder.try_to_mark(&membership).await? {
+                if let Some(verdict) = holder.try_to_mark(&membership, &abandoned).await? {
                     if holder.membership().is_ok_and(|it| it.identity != membership.identity) {
                         holder.forget_proof();
                     }
@@ -105,9 +109,15 @@ impl Holder {
     }
 
     /// Gives `None` if someone else changed the record meanwhile.
-    async fn try_to_mark(&self, membership: &Membership) -> Result<Option<Verdict>> {
+    async fn try_to_mark(
+        &self,
+        membership: &Membership,
+        abandoned: &CancellationToken,
+    ) -> Result<Option<Verdict>> {
         let (Membership { metadata, identity, .. }, key) = (membership, DiskRecord::key(self.id));
-        let (seen, stored) = futures::try_join!(metadata.get(&key), metadata.stored_identity())?;
+        let given_up = || Error::unavailable("nobody waits for this mark");
+        let read = futures::future::try_join(metadata.get(&key), metadata.stored_identity());
+        let (seen, stored) = abandoned.run_until_cancelled(read).await.ok_or_else(given_up)??;
         if stored.is_some_and(|it| it.store == identity.store && it.epoch > identity.epoch) {
             return Err(Error::unavailable("its store has entered a later epoch"));
         }
@@ -140,7 +150,8 @@ impl Holder {
             ..record
         };
         let swap = tessera_runtime::Reserve::open_to(metadata.put_if(&key, version, &record));
-        Ok(swap.await?.is_committed().then_some(Verdict::Current))
+        let swapped = abandoned.run_until_cancelled(swap).await.ok_or_else(given_up)??;
+        Ok(swapped.is_committed().then_some(Verdict::Current))
     }
 
     /// Like [`Self::check_label`], but any check that begins from now on will do. Every node asks the places.

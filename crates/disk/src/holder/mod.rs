@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tessera_metadata::{Identity, Metadata};
 use tessera_objects::Payload;
-use tessera_places::Shelf;
+use tessera_places::{Sender, Shelf};
 use tokio::sync::RwLock;
 
 use self::age::SharedCheck;
@@ -112,10 +112,12 @@ impl Holder {
     pub(crate) fn describe(&self) -> Description {
         let proved_epoch = self.proved.lock().as_ref().map(|it| it.identity.epoch);
         let Label { store, last, .. } = *self.label.lock();
+        let epoch = proved_epoch.unwrap_or(last.epoch);
         Description {
             id: self.id,
             store,
-            epoch: proved_epoch.unwrap_or(last.epoch),
+            epoch,
+            marks: if last.epoch == epoch { last.count } else { 0 },
             site: self.site.clone(),
             space: self.medium.space(),
             is_proved: proved_epoch.is_some(),
@@ -127,6 +129,7 @@ impl Holder {
         self: Arc<Self>,
         request: Request,
         body: Body,
+        sender: Sender,
     ) -> Result<(Reply, Payload)> {
         let reply = match request {
             Request::Get { volume, name, range } => {
@@ -165,7 +168,7 @@ impl Holder {
             Request::AskPlace => {
                 let answer = self.change(move |it| async move {
                     let is_proved = it.proved.lock().is_some();
-                    let answer = it.shelf.answer(body.plain()?, is_proved).await;
+                    let answer = it.shelf.answer(body.plain()?, sender, is_proved).await;
                     it.check_label_with_others().await.map(|()| answer)
                 });
                 return Ok((Reply::Done, answer.await?.into()));

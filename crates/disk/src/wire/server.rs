@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use prometheus_client::registry::Registry;
 use tessera_objects::Payload;
+use tessera_places::Sender;
 use tessera_runtime::{Gate, Turn};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,7 +20,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::greeting::{self, Rights};
 use super::metrics::Metrics;
-use super::{Answer, Call, Connection, Key, buffered, message};
+use super::{Answer, Call, Connection, Key, Stream, buffered, message};
 use crate::holder::Body;
 use crate::{Bay, DiskId, Error, MAX_OBJECT_BYTES, Reply, Request, Result};
 
@@ -116,7 +118,11 @@ impl Server {
             let server = self.clone();
             connections.spawn(async move {
                 server.metrics.connections.inc();
-                if let Err(error) = server.converse(stream).await {
+                let talk = async {
+                    stream.set_nodelay(true)?;
+                    server.converse(stream).await
+                };
+                if let Err(error) = talk.await {
                     tracing::debug!(%peer, %error, "a connection has ended");
                 }
                 server.metrics.connections.dec();
@@ -124,8 +130,7 @@ impl Server {
         }
     }
 
-    async fn greet(&self, stream: TcpStream) -> io::Result<(Connection, Rights)> {
-        stream.set_nodelay(true)?;
+    async fn greet(&self, stream: impl Stream + 'static) -> io::Result<(Connection, Rights)> {
         let ServerSettings { key, delete_key, tls, .. } = &self.settings;
         let mut connection = match tls {
             Some(acceptor) => buffered(acceptor().accept(stream).await?),
@@ -135,7 +140,11 @@ impl Server {
         Ok((connection, rights))
     }
 
-    async fn converse(&self, stream: TcpStream) -> io::Result<()> {
+    /// Serves one connection until it ends.
+    pub async fn converse(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    ) -> io::Result<()> {
         let (mut connection, rights) = timeout(GREETING_TIME, self.greet(stream)).await??;
         if rights == Rights::Nothing {
             self.metrics.refused("wrong_key");
@@ -186,7 +195,8 @@ impl Server {
                     let room = room_in(&self.outgoing, OPEN_READ_BYTES).await;
                     let range = range.start..range.start.saturating_add(OPEN_READ_BYTES);
                     let first = Request::Get { volume: *volume, name: name.clone(), range };
-                    let answer = self.call(disk, first, Body::Plain(Payload::new())).await?;
+                    let answer =
+                        self.call(disk, first, Body::Plain(Payload::new()), rights).await?;
                     if (answer.1.content_length() as u64) < OPEN_READ_BYTES {
                         return Ok((answer, room));
                     }
@@ -198,7 +208,7 @@ impl Server {
             // To give an object other bytes would be to delete it.
             Request::Put { volume, name, summary, .. } if rights != Rights::Delete => {
                 let stamp = Request::Stamp { volume: *volume, name: name.clone() };
-                match self.call(disk, stamp, Body::Plain(Payload::new())).await {
+                match self.call(disk, stamp, Body::Plain(Payload::new()), rights).await {
                     Ok((Reply::Summary(present), _)) if present == *summary => {}
                     Ok(_) => return Err(needs_delete_key()),
                     Err(Error::NotFound { .. } | Error::Damaged { .. }) => {}
@@ -207,15 +217,22 @@ impl Server {
             }
             _ => {}
         }
-        Ok((self.call(disk, request, body).await?, room))
+        Ok((self.call(disk, request, body, rights).await?, room))
     }
 
-    async fn call(&self, disk: DiskId, request: Request, body: Body) -> Result<(Reply, Payload)> {
+    async fn call(
+        &self,
+        disk: DiskId,
+        request: Request,
+        body: Body,
+        rights: Rights,
+    ) -> Result<(Reply, Payload)> {
         let found = self.bays.iter().find(|(bay, _)| bay.id() == Some(disk));
         let (bay, turns) = found.ok_or(Error::NoSuchDisk { disk })?;
         let turn = timeout(QUEUE_TIME, turns[kind_of(&request)].acquire()).await;
         let _turn = turn.map_err(|_| Error::unavailable("it is overloaded, or hangs"))?;
-        bay.pass_on(disk, request, body).await
+        let sender = if rights == Rights::Delete { Sender::Deleter } else { Sender::Writer };
+        bay.pass_on(disk, request, body, sender).await
     }
 }
 

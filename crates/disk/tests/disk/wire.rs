@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tessera_disk::*;
+use tessera_objects::Bucket;
+use tessera_places::{LocalDirectory, Member, PlaceLink, PlacesBucket};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -33,6 +36,54 @@ async fn reading_takes_the_first_key_and_deleting_or_replacing_both() {
         assert_eq!(reader.disks_at(&rig.record(0).site.address).await.unwrap().len(), 4);
     }
     assert!(Key::new("short").is_err());
+}
+
+struct Place(Arc<dyn Disk>);
+
+#[tessera_runtime::boxed]
+impl PlaceLink for Place {
+    async fn ask(&self, request: Bytes) -> tessera_objects::Result<Bytes> {
+        Ok(self.0.ask_place(request).await.unwrap())
+    }
+}
+
+#[tokio::test]
+async fn the_first_key_adds_to_logs_and_backups_and_takes_nothing_from_them() {
+    let rig = Rig::over_the_wire(server_settings(), client_settings()).await;
+    let members = |numbers: [usize; 3]| {
+        Vec::from_iter(numbers.map(|number| {
+            let (disk, machine) = (number.to_string(), number.to_string());
+            Member { disk, machine, zone: String::new(), url: String::new() }
+        }))
+    };
+    let [gateway, worker] = [None, client_settings().delete_key].map(|delete_key| {
+        let connector = WireConnector::new(ClientSettings { delete_key, ..client_settings() });
+        let disks = [0, 1, 2, 3].map(|it| connector.as_ref().unwrap().connect(&rig.record(it)));
+        PlacesBucket::new(Arc::new(LocalDirectory::new(move |member| {
+            Arc::new(Place(disks[member.disk.parse::<usize>().unwrap()].clone()))
+        })))
+    });
+    worker.known_list(Some(gateway.change(members([0, 1, 2])).await.unwrap()));
+    let is_denied = |error: tessera_objects::Error| error.to_string().contains("DELETE_KEY");
+    for name in ["markers/backups/1", "markers/backup-parts/1.0", "markers/files/1", "deletions/1"]
+    {
+        for _ in 0..2 {
+            gateway.put(name, "kept".into()).await.unwrap();
+        }
+        assert!(gateway.put(name, "gone".into()).await.is_err_and(is_denied));
+        assert!(gateway.delete(name).await.is_err_and(is_denied));
+        assert_eq!(worker.get(name, 0..9).await.unwrap(), "kept");
+    }
+    for (name, may_remove) in [("markers/revocations/a", false), ("markers/spare/1", true)] {
+        for note in ["one", "two"] {
+            gateway.put(name, note.into()).await.unwrap();
+        }
+        assert_eq!(gateway.delete(name).await.is_ok(), may_remove);
+    }
+    assert!(gateway.change(members([1, 2, 3])).await.is_err_and(is_denied));
+    worker.delete("markers/backups/1").await.unwrap();
+    assert!(gateway.get("markers/backups/1", 0..9).await.is_err());
+    gateway.put("markers/files/2", "open".into()).await.unwrap();
 }
 
 #[tokio::test]

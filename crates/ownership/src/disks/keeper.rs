@@ -99,6 +99,7 @@ impl DiskPlaces {
         {
             return Ok(());
         }
+        self.check_not_rolled_back().await?;
         let taken = || {
             unavailable(
                 "the logs need disks on three machines, and another node is looking for them",
@@ -118,6 +119,25 @@ impl DiskPlaces {
         let reviewed = lease.hold(|| Opening(Timestamp::now()), review).await?.ok_or_else(taken)?;
         let _it_lapses_otherwise = lease.write(&Opening(Timestamp(0))).await;
         reviewed
+    }
+
+    /// Disks refuse a store that lacks their marks, and no wait would change that.
+    async fn check_not_rolled_back(&self) -> Result<()> {
+        let members = self.directory.published().await?.map(|it| it.members).unwrap_or_default();
+        let is_ahead = |member: Member| async move {
+            let key = DiskRecord::key(member.disk.parse().ok()?);
+            let record = self.metadata().get(&key).await.ok()??.value;
+            let connector = &*self.directory.addresses.connector;
+            let disk = describe(connector, &record, PROBE_PATIENCE).await.ok()?;
+            // Only a read that begins now must show every mark that the disk has seen.
+            let recorded = self.metadata().get(&key).await.ok()??.value.proof.count;
+            (disk.epoch == self.directory.epoch && disk.marks > recorded).then_some(())
+        };
+        let ahead = join_all(Vec::from_iter(members.iter().cloned().map(is_ahead))).await;
+        match 2 * ahead.iter().flatten().count() > members.len() {
+            true => Err(Error::OlderThanDisks),
+            false => Ok(()),
+        }
     }
 
     /// Enters a small cluster's new disks in the log, after which they take volumes. The bucket must have been claimed.

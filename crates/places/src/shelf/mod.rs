@@ -1,7 +1,8 @@
 //! A disk's part of the places' bucket.
 //!
 //! Invariant (saved): once a shelf has answered a request that closes it or raises its floor, no write
-//! from before that takes effect there. It has synced whatever it has answered.
+//! from before that takes effect there. It has synced whatever it has answered. A sender who may not delete
+//! can neither take a protected entry from it, nor begin to replace its list.
 
 mod files;
 
@@ -12,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tessera_objects::{Bucket, Error, Result};
+use tessera_objects::{Bucket, Error, Protection, Result};
 use tessera_runtime::{KeyedMutex, Reserve, fault};
 use tokio::sync::RwLock;
 
@@ -22,6 +23,15 @@ use crate::protocol::{Call, Content, Entry, Outcome, Reply, Request, Standing, V
 const PAGE_ENTRIES: usize = 1000;
 /// One [`Call::Check`] stops after so many bytes.
 const CHECKED_BYTES: u64 = 16 << 20;
+
+/// What the sender of a request has shown that it may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sender {
+    /// It may add entries, and change those that have no [`Protection`].
+    Writer,
+    /// It may do anything.
+    Deleter,
+}
 
 /// Every disk has one, which is empty unless the disk is a place. Clones share it.
 #[derive(Clone)]
@@ -47,14 +57,14 @@ impl Shelf {
 
     /// Answers a request that a [`PlaceLink`](crate::PlaceLink) has delivered. `is_proved` says whether
     /// the disk has proved its age.
-    pub async fn answer(&self, request: Bytes, is_proved: bool) -> Bytes {
+    pub async fn answer(&self, request: Bytes, sender: Sender, is_proved: bool) -> Bytes {
         let shelf = self.0.clone();
         // A write that was dropped halfway could land after its lock had been released.
         let work = tokio::spawn(async move {
             let request = postcard::from_bytes::<Request>(&request).map_err(|_| {
                 Error::Unavailable { cause: "this release cannot read the request".into() }
             })?;
-            let reply = shelf.serve(request, is_proved).await;
+            let reply = shelf.serve(request, sender, is_proved).await;
             if reply.as_ref().is_err_and(|it| !matches!(it, Error::Full | Error::BadName { .. })) {
                 shelf.is_loaded.store(false, SeqCst);
             }
@@ -71,7 +81,11 @@ impl Shelf {
 }
 
 impl Inner {
-    async fn serve(&self, request: Request, is_proved: bool) -> Result<Reply> {
+    async fn serve(&self, mut request: Request, sender: Sender, is_proved: bool) -> Result<Reply> {
+        let is_denied = sender == Sender::Writer && is_for_deleters(&request);
+        if is_denied {
+            request.call = Call::Describe;
+        }
         let mut standing = self.standing.read().await;
         if !self.is_loaded.load(SeqCst) || after(&standing, &request) != *standing {
             drop(standing);
@@ -93,13 +107,19 @@ impl Inner {
         let is_filled =
             standing.joined.is_some_and(|it| Some(it) <= list || Some(it) == request.proposal);
         let outcome = match admits(&standing, &request) {
-            true => self.perform(&standing, request).await?,
+            _ if is_denied => Outcome::Denied,
+            true => self.perform(&standing, request, sender).await?,
             false => Outcome::Refused(standing.clone()),
         };
         Ok(Reply { is_proved, is_filled, floor: standing.floor, outcome })
     }
 
-    async fn perform(&self, standing: &Standing, request: Request) -> Result<Outcome> {
+    async fn perform(
+        &self,
+        standing: &Standing,
+        request: Request,
+        sender: Sender,
+    ) -> Result<Outcome> {
         match request.call {
             Call::Describe | Call::Promise { .. } => {
                 return Ok(Outcome::Described(standing.clone()));
@@ -125,9 +145,11 @@ impl Inner {
             Call::Write { name, entry, body }
                 if request.may_use_reserve || entry.content.is_none() =>
             {
-                Reserve::open_to(self.write(name, entry, body)).await?;
+                return Reserve::open_to(self.write(name, entry, body, sender)).await;
             }
-            Call::Write { name, entry, body } => self.write(name, entry, body).await?,
+            Call::Write { name, entry, body } => {
+                return self.write(name, entry, body, sender).await;
+            }
             Call::Forget(versions) => self.forget(&versions).await?,
             Call::Clear => {
                 let all = Vec::from_iter(
@@ -157,21 +179,43 @@ impl Inner {
         }
     }
 
-    async fn write(&self, name: String, entry: Entry, body: Bytes) -> Result<()> {
+    async fn write(
+        &self,
+        name: String,
+        entry: Entry,
+        body: Bytes,
+        sender: Sender,
+    ) -> Result<Outcome> {
         if !entry.is_damaged && entry.content.is_some_and(|it| it != Content::of(&body)) {
             return Err(Error::Unavailable { cause: format!("{name} was damaged on its way") });
         }
         let _turn = self.names.take(name.clone()).await;
         let earlier = self.index.lock().get(&name).copied();
         if earlier.is_some_and(|earlier| !entry.supersedes(&earlier)) {
-            return Ok(());
+            return Ok(Outcome::Done);
+        }
+        if sender == Sender::Writer && self.would_destroy(&name, &entry, &body).await? {
+            return Ok(Outcome::Denied);
         }
         self.files.write(&name, &entry, body).await?;
         self.index.lock().insert(name.clone(), entry);
-        match earlier.filter(|it| it.version != entry.version) {
-            Some(earlier) => self.files.remove(&name, &earlier).await,
-            None => Ok(()),
+        if let Some(earlier) = earlier.filter(|it| it.version != entry.version) {
+            self.files.remove(&name, &earlier).await?;
         }
+        Ok(Outcome::Done)
+    }
+
+    /// A tombstone counts even where there is no entry, since it would spread from there.
+    async fn would_destroy(&self, name: &str, entry: &Entry, body: &Bytes) -> Result<bool> {
+        Ok(match Protection::of(name) {
+            Protection::None => false,
+            _ if entry.content.is_none() => true,
+            Protection::FromRemoval => false,
+            Protection::FromChange => {
+                let (_, present) = self.read(name, u64::MAX).await?;
+                present.is_some_and(|present| entry.is_damaged || present != body)
+            }
+        })
     }
 
     /// What a tombstone has replaced must not come back after it, so this syncs before and after.
@@ -217,6 +261,16 @@ impl Inner {
             }
         }
         Ok(next)
+    }
+}
+
+/// Whether a request removes entries, or leads to that. Any node may make the first list.
+fn is_for_deleters(request: &Request) -> bool {
+    match &request.call {
+        Call::Forget(versions) => !versions.is_empty(),
+        Call::Promise { .. } => request.list.is_some(),
+        Call::Clear => true,
+        _ => false,
     }
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tessera_objects::{Bucket, Error, MemoryBucket, Result};
-use tessera_places::{LocalDirectory, Member, PlaceLink, PlacesBucket, Shelf};
+use tessera_places::{LocalDirectory, Member, PlaceLink, PlacesBucket, Sender, Shelf};
 use tessera_runtime::random;
 use tokio::time::sleep;
 
@@ -54,7 +54,7 @@ impl PlaceLink for Link {
         let lost = || Err(Error::Unavailable { cause: "the connection broke".into() });
         let answer = async move {
             let shelf = disk.shelf.lock().clone();
-            shelf.answer(request, disk.is_proved.load(SeqCst)).await
+            shelf.answer(request, Sender::Deleter, disk.is_proved.load(SeqCst)).await
         };
         match state {
             State::Up => Ok(answer.await),

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::get;
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use serde_json::json;
@@ -20,6 +20,7 @@ use tessera_disk::{
 };
 use tessera_metadata::engine::Engine;
 use tessera_metadata::{Candidate, EtcdEngine, EtcdSettings, Identity, Metadata, SqliteEngine};
+use tessera_ownership::Location;
 use tessera_runtime::{Buffer, ErrorKind};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -176,7 +177,8 @@ fn routes(server: &Server, bays: &[Arc<Bay>]) -> Router {
         .route("/metrics", get(metrics))
 }
 
-/// A handle on a store that has since been restored fails for good, so it is replaced whenever nothing works.
+/// A handle on a store that has since been restored fails for good, so it is replaced whenever nothing works,
+/// or a restore asks.
 async fn keep_tending(
     settings: &DiskServer,
     etcd: Option<EtcdSettings>,
@@ -193,11 +195,17 @@ async fn keep_tending(
             let membership = Membership { metadata, identity, connector };
             tending.spawn(async move { bay.tend(membership, interval).await });
         }
-        sleep(pause).await;
-        pause = LONGEST_REOPEN_PAUSE.min(2 * pause);
-        while !bays.iter().all(|bay| matches!(bay.outcome(), Some(Err(_)))) {
-            pause = REOPEN_PAUSE;
-            sleep(REOPEN_PAUSE).await;
+        let all_fail = async {
+            sleep(pause).await;
+            pause = LONGEST_REOPEN_PAUSE.min(2 * pause);
+            while !bays.iter().all(|bay| matches!(bay.outcome(), Some(Err(_)))) {
+                pause = REOPEN_PAUSE;
+                sleep(REOPEN_PAUSE).await;
+            }
+        };
+        tokio::select! {
+            () = all_fail => {}
+            _ = select_all(bays.iter().map(|bay| Box::pin(bay.until_hastened()))) => {}
         }
     }
 }
@@ -227,18 +235,23 @@ async fn open_store(
     settings: &DiskServer,
     etcd: Option<&EtcdSettings>,
     bays: &[Arc<Bay>],
-) -> Result<Option<(Metadata, Identity)>, tessera_metadata::Error> {
+) -> Result<Option<(Metadata, Identity)>> {
     let file = settings.data.join(METADATA);
     let (engine, usual): (Arc<dyn Engine>, _) = match etcd {
         Some(etcd) => (EtcdEngine::connect(etcd.clone()).await?, CLUSTER_PARTITIONS),
-        None if file.exists() => (Arc::new(SqliteEngine::open(file)?), EMBEDDED_PARTITIONS),
+        None if file.exists() => (Arc::new(SqliteEngine::open(&file)?), EMBEDDED_PARTITIONS),
         None => return Ok(None),
     };
     let partitions = settings.partitions.unwrap_or(usual);
     let stored = Metadata::new(engine.clone(), partitions).stored_identity().await?;
     let Some(identity) = stored else { return Ok(None) };
     let refusal = match Metadata::open(engine.clone(), partitions).await {
-        Ok(store) => return Ok(Some(store)),
+        Ok(store) if etcd.is_some() => return Ok(Some(store)),
+        // After one mark in a copy, the original would be older than the disk.
+        Ok(store) => {
+            Location::of(&file, None)?.check_is_original(&store.0).await?;
+            return Ok(Some(store));
+        }
         Err(error) => error,
     };
     match Candidate::existing(engine).await {
@@ -247,7 +260,7 @@ async fn open_store(
         }
         _ => {
             join_all(bays.iter().map(|bay| bay.label_if_empty(identity))).await;
-            Err(refusal)
+            Err(refusal.into())
         }
     }
 }

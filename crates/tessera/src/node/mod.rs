@@ -94,8 +94,12 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let probes = probes.with_context(|| format!("cannot listen for UDP on {}", clients.address))?;
     let drain_delay =
         network.drain_delay.max(probes.as_ref().map_or(Duration::ZERO, |_| REDIRECT_TIME));
-    let node =
-        Node { direct_url, ..Node::starting(name.clone(), settings.roles.clone(), gateway_url) };
+    let has_disk_key = settings.disks.connector().is_ok();
+    let node = Node {
+        direct_url,
+        has_disk_key,
+        ..Node::starting(name.clone(), settings.roles.clone(), gateway_url)
+    };
     let stop = CancellationToken::new();
     let places = connections::Connections::new(connections::Limits {
         count: settings.limits.max_connections as usize,

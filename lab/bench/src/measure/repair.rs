@@ -287,6 +287,7 @@ impl Line for StandIn {
                     id,
                     store,
                     epoch,
+                    marks: 0,
                     site,
                     space,
                     is_proved: true,

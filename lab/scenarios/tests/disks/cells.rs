@@ -204,3 +204,46 @@ async fn settings_that_cannot_work_on_disks_are_refused_by_name() -> Result<()> 
     ensure!(refusal.is_some_and(|it| format!("{it:#}").contains("TESSERA_DISK_KEY")));
     Ok(())
 }
+
+#[tokio::test]
+async fn disks_are_not_added_while_a_node_lacks_their_key() -> Result<()> {
+    let (disks, bucket) = (DiskServers::start(3).await?, S3::start().await?);
+    let config = Config::new("", &[&bucket])?;
+    let node = disks.node_with_keys().args(&config.arguments()).start().await?;
+    let other = Node::options().data(disks.data.clone()).args(&config.arguments());
+    let _other = other.args(&["--name", "keyless"]).start().await?;
+    eventually("the nodes know of each other", async || {
+        Ok(node.operator.status().await?["nodes"].to_string().contains("keyless"))
+    })
+    .await?;
+    let refusal = add_cell(&node, "[[cells]]\ndisks = true").await.err().context("it was added")?;
+    ensure!(format!("{refusal:#}").contains("TESSERA_DISK_KEY to keyless"), "{refusal:#}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_disk_server_does_not_join_a_copy_of_the_metadata() -> Result<()> {
+    let mut disks = DiskServers::start(3).await?;
+    let mut node = disks.node().start().await?;
+    let (model, copy) = (model_at(&node), tempfile::TempDir::new()?);
+    model.create(false).await?;
+    node.process.kill();
+    for server in &mut disks.servers {
+        server.kill();
+    }
+    let mut cp = tokio::process::Command::new("cp");
+    ensure!(cp.arg("-aT").args([disks.data.path(), copy.path()]).status().await?.success());
+    let mut mistaken = disks.launch(0, copy.path())?.start().await?;
+    eventually("the server refuses the copy", async || {
+        Ok(mistaken.log().contains("this metadata file is a copy"))
+    })
+    .await?;
+    mistaken.kill();
+
+    for server in &mut disks.servers {
+        server.restart().await?;
+    }
+    node.process.restart().await?;
+    push(&model, 0).await?;
+    ensure_files(&model, 0..1).await
+}

@@ -194,7 +194,9 @@ async fn volumes_that_moved_to_disks_which_the_backup_lacks_are_found_on_the_clu
     site.ensure_files(0..3).await?;
     site.run("check --read-data").await?;
     ensure!(packs_in(&site.path("added-0"))? == stored, "the packs that the backup lacks are gone");
-    Ok(())
+    // No disk server has been restarted.
+    site.push(4).await?;
+    site.ensure_files(4..5).await
 }
 
 #[tokio::test]

@@ -60,15 +60,17 @@ pub(crate) async fn tell(world: &Arc<World>) {
         if let Some(entry) = entries.lock().iter().find(|it| !listed.contains(it)) {
             world.violate(Promise::Saved, format!("the log has lost its entry {entry}"));
         }
+        let earlier = disks.packs_left();
         plot.reclaim_everything(&node).await;
         collect(&node, Duration::ZERO, Duration::ZERO).await;
-        if !disks.packs_left().is_empty() {
+        let left = disks.packs_left();
+        if !left.is_empty() && left.iter().all(|it| !earlier.contains(it)) {
             // A copy that a repair made as its object was being deleted is left to the next collection.
             sleep(STORM).await;
             collect(&node, Duration::ZERO, Duration::ZERO).await;
         }
         if let Some(file) = disks.packs_left().first() {
-            world.violate(Promise::Progress, format!("{file} is left on a disk"));
+            world.violate(Promise::Progress, format!("{file} is left"));
         }
     };
     in_order(world, disks, read_back).await;

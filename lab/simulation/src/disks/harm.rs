@@ -184,9 +184,12 @@ impl Disks {
     /// The files of packs on the machines that are left.
     pub(crate) fn packs_left(&self) -> Vec<String> {
         let machines = self.machines.lock();
-        let files =
-            machines.iter().filter(|it| !it.is_gone).flat_map(|it| files_in(&it.files, "volumes/"));
-        files.map(|(name, _)| name).filter(|it| !it.contains("_-plain")).collect()
+        let left = machines.iter().enumerate().filter(|(_, it)| !it.is_gone);
+        let files = left.flat_map(|(number, machine)| {
+            let files = files_in(&machine.files, "volumes/").into_iter();
+            files.map(move |(name, _)| format!("{name} on disk-{number}"))
+        });
+        files.filter(|it| !it.contains("_-plain")).collect()
     }
 
     /// Some file of a volume whose record does not name the disk that it is on.

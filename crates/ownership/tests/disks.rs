@@ -1,0 +1,38 @@
+//! What a store learns of itself from its own disks.
+
+use std::sync::Arc;
+
+use tessera_disk::{DiskRecord, MemoryDisks};
+use tessera_metadata::{Identity, Metadata};
+use tessera_ownership::{DiskPlaces, Error};
+use tessera_runtime::{ErrorKind, simulation};
+
+const IDENTITY: Identity = Identity { store: 7, epoch: 0, partitions: 4 };
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_most_of_its_disks_have_outlived_is_told_so_and_does_not_wait() {
+    let _simulation = simulation::enter(1, None);
+    let (metadata, disks, mut bays) = (Metadata::in_memory(4), MemoryDisks::default(), Vec::new());
+    for machine in ["a", "b", "c"] {
+        bays.push(disks.add(&metadata, IDENTITY, machine, "").await.unwrap());
+    }
+    let places = DiskPlaces::new(metadata.clone(), 0, Arc::new(disks.clone()));
+    places.open().await.unwrap();
+
+    let membership = disks.membership(&metadata, IDENTITY);
+    for bay in &bays {
+        let key = DiskRecord::key(bay.id().unwrap());
+        let earlier = metadata.get(&key).await.unwrap().unwrap().value;
+        for _ in 0..2 {
+            bay.prove(&membership).await.unwrap();
+        }
+        metadata.put(&key, &earlier).await.unwrap();
+        bay.prove(&membership).await.unwrap_err();
+    }
+    assert!(matches!(places.open().await, Err(Error::OlderThanDisks)));
+    // One disk alone may have been mistaken.
+    for machine in ["a", "b"] {
+        disks.stop(machine).await;
+    }
+    assert_eq!(places.open().await.unwrap_err().kind(), ErrorKind::Retry);
+}
