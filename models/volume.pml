@@ -63,7 +63,7 @@ active proctype writer() {
   reader != 2;
 #endif
   isAcknowledged = true;
-done: d_step { writingAt = NOWHERE; first = 0; reader = 0; isGarbledEverywhere = false }
+done: atomic { writingAt = NOWHERE; first = 0; reader = 0; isGarbledEverywhere = false }
 }
 
 /* A seal is not answered while a write is under way. */

@@ -1,6 +1,7 @@
 //! A place for one disk in a server: it finds out what is there, proves its age, and notices a change.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -30,14 +31,24 @@ pub struct Bay {
     outcome: Mutex<Option<Result<()>>>,
     has_changed: Notify,
     is_hastened: Notify,
+    /// Whether a mark has been made early for lack of room, since the last that was due.
+    was_full: AtomicBool,
 }
 
 #[tessera_runtime::boxed]
 impl Bay {
     /// A bay whose medium `open` gives. That is called again whenever the disk may have been replaced.
     pub fn new(site: Site, open: impl Fn() -> Result<Medium> + Send + Sync + 'static) -> Arc<Self> {
-        let (holder, outcome, has_changed, is_hastened) = Default::default();
-        Arc::new(Self { site, open: Arc::new(open), holder, outcome, has_changed, is_hastened })
+        let (holder, outcome, has_changed, is_hastened, was_full) = Default::default();
+        Arc::new(Self {
+            site,
+            open: Arc::new(open),
+            holder,
+            outcome,
+            has_changed,
+            is_hastened,
+            was_full,
+        })
     }
 
     /// Where it is.
@@ -99,12 +110,13 @@ impl Bay {
         let needs_store = matches!(request, Request::Put { .. } | Request::Follow { .. });
         let holder = self.holder.lock().clone().filter(|holder| holder.id == disk);
         let answer = holder.ok_or(Error::NoSuchDisk { disk })?.answer(request, body, sender).await;
-        // The next mark shows whether the disk or the store is another by now.
+        // The next mark shows whether the disk or the store is another by now, and how much is free.
         match answer {
             Ok(_) if is_hastened => {
                 self.has_changed.notify_one();
                 self.is_hastened.notify_one();
             }
+            Err(Error::Full) if !self.was_full.swap(true, Relaxed) => self.has_changed.notify_one(),
             Err(Error::NoSuchDisk { .. }) => self.has_changed.notify_one(),
             Err(Error::Unavailable { .. } | Error::Misconfigured { .. }) if needs_store => {
                 self.has_changed.notify_one();
@@ -141,7 +153,9 @@ impl Bay {
             last_failure = outcome.err();
             if last_failure.is_none() {
                 let rest = pause.saturating_sub(LEAST_PAUSE);
-                let _either_will_do = timeout(rest, self.has_changed.notified()).await;
+                if timeout(rest, self.has_changed.notified()).await.is_err() {
+                    self.was_full.store(false, Relaxed);
+                }
             }
         }
     }

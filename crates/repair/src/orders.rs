@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tessera_disk::{COPIES, DiskId, DiskRecord, DiskState, Error, Result, VolumeRecord};
 use tessera_metadata::Metadata;
+use tessera_ownership::DiskPlaces;
 use tessera_runtime::Reserve;
 
 use crate::fleet::Fleet;
@@ -18,7 +19,7 @@ pub enum Order {
     Drain { disks: Vec<String> },
     /// Stop that, and let them take volumes again.
     Activate { disks: Vec<String> },
-    /// Wait for them no longer. It takes `lose_data` if a volume has no other complete holder.
+    /// Wait for them no longer. It takes `lose_data` if a volume has no other complete holder, or the logs too few disks.
     GiveUp {
         disks: Vec<String>,
         #[serde(default)]
@@ -92,6 +93,14 @@ async fn check_giving_up(
     if let Some(disk) = disks.iter().find(|it| fleet.answers(**it)) {
         return Err(Error::invalid(format!(
             "disk {disk} still answers; drain it, and stop its server first"
+        )));
+    }
+    // A place that comes back under a new id has no logs.
+    let places = DiskPlaces::disks(metadata).await.map_err(Error::unavailable)?;
+    let silent = places.iter().filter(|it| !fleet.answers(**it)).count();
+    if silent >= COPIES && places.iter().any(|it| disks.contains(it)) && !may_lose_data {
+        return Err(Error::invalid(format!(
+            "{silent} of the logs' disks are silent, and the logs cannot do without over two; bring one back, or add --lose-data"
         )));
     }
     let is_lost = |volume: &VolumeRecord| {

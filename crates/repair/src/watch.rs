@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use tessera_disk::{COPIES, DiskId, DiskRecord, Result};
+use tessera_disk::{COPIES, DiskId, DiskRecord, Error, Result};
 use tessera_runtime::Timestamp;
 use tessera_volumes::SilentDisks;
 
@@ -40,27 +40,29 @@ impl Repair {
         let fleet = Fleet::read(&self.metadata).await?;
         let probes = fleet.members().map(|record| async move {
             let found = within(PROBE_TIME, self.connector.connect(record).describe()).await;
-            (record, found.ok().filter(|it| it.is_proved).map(|it| it.start))
+            let unproved = || Error::unavailable("it makes no marks; see its server's log");
+            (record, found.and_then(|it| it.is_proved.then_some(it.start).ok_or_else(unproved)))
         });
         let answers = join_all(probes).await;
-        let answering = answers.iter().filter(|(_, start)| start.is_some());
+        let answering = answers.iter().filter(|(_, start)| start.is_ok());
         let machines = BTreeSet::from_iter(answering.map(|(record, _)| &record.site.machine)).len();
         let (mut returned, mut changes) = (Vec::new(), Vec::new());
-        for &(record, start) in &answers {
+        for (record, start) in &answers {
             let (id, was_silent) = (record.id, record.silent_since.is_some());
-            let is_silent = match start {
-                Some(start) => {
+            let is_silent = match *start {
+                Ok(start) => {
                     watch.missed.remove(&id);
                     let has_restarted =
                         watch.starts.insert(id, start).is_some_and(|it| it != start);
                     returned.extend((was_silent || has_restarted).then_some(id));
                     false
                 }
-                None if machines == 0 && record.marked_at.age() < MARK_LIFE => was_silent,
-                None => !watch.missed.insert(id) || was_silent,
+                Err(_) if machines == 0 && record.marked_at.age() < MARK_LIFE => was_silent,
+                Err(_) => !watch.missed.insert(id) || was_silent,
             };
             if is_silent != was_silent {
-                tracing::warn!(disk = %id, machine = record.site.machine, is_silent, "a disk's state has changed");
+                let cause = start.as_ref().err().map(Error::to_string);
+                tracing::warn!(disk = %id, machine = record.site.machine, is_silent, cause, "a disk's state has changed");
                 let note = move |it: &mut DiskRecord| {
                     it.silent_since =
                         is_silent.then(|| it.silent_since.unwrap_or_else(Timestamp::now));
@@ -69,7 +71,7 @@ impl Repair {
             }
         }
         let has_changed = !try_join_all(changes).await?.is_empty();
-        let is_doubtful = machines < COPIES && answers.iter().any(|(_, start)| start.is_none());
+        let is_doubtful = machines < COPIES && answers.iter().any(|(_, start)| start.is_err());
         let fleet = if has_changed { Fleet::read(&self.metadata).await? } else { fleet };
         let silent = fleet.members().filter(|it| it.silent_since.is_some());
         let silent = SilentDisks(silent.map(|it| it.id).collect());

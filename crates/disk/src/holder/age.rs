@@ -135,7 +135,12 @@ impl Holder {
         let proof = Proof { epoch: identity.epoch, mark: random(), count: label.last.count + 1 };
         label.pending.truncate(MOST_PENDING_MARKS);
         label.pending.insert(0, proof.mark);
-        self.medium.save(LABEL, &label).await?;
+        // A disk that takes no writes, as after its file system has turned read-only, must come to be replaced.
+        let saved = self.medium.save(LABEL, &label).await;
+        if saved.as_ref().is_err_and(|error| *error != Error::Full) {
+            self.forget_proof();
+        }
+        saved?;
         *self.label.lock() = label;
 
         let record = record.unwrap_or_else(|| DiskRecord::new(self.id));

@@ -16,7 +16,7 @@ use tokio::sync::{Mutex as Turn, RwLock};
 use super::mending::Sources;
 use super::objects::folder_of;
 use super::{Holder, Membership};
-use crate::{Error, Fill, Holding, Medium, Result, VolumeId, VolumeRecord};
+use crate::{DiskRecord, DiskState, Error, Fill, Holding, Medium, Result, VolumeId, VolumeRecord};
 
 const RECORDS: &str = "records/";
 const AT_ONCE: usize = 8;
@@ -101,6 +101,10 @@ impl Holder {
         let membership = self.membership()?;
         let held = volume.record.lock().clone();
         let record = self.agree(&membership, id, held.as_ref()).await?;
+        let is_new = held.as_ref().is_none_or(|it| it.held_since(self.id).is_none());
+        if is_new && (!record.is_sealed || record.spares.iter().any(|it| it.disk == self.id)) {
+            self.refuse_if_draining(&membership).await?;
+        }
         let is_named = record.disks().any(|disk| disk == self.id);
         // Having nothing and being unnamed, it only has to stop calling itself a holder.
         let is_stale = held.as_ref().is_some_and(|it| it.erasure(self.id).is_none());
@@ -119,6 +123,15 @@ impl Holder {
         }
         volume.is_followed.store(true, SeqCst);
         Ok(record)
+    }
+
+    /// A node or a repair may name this disk in a volume long after it chose it. The disk looks for a drain after
+    /// that write, and the drain for volumes after its own, so one sees the other (`models/disk_drain.pml`).
+    async fn refuse_if_draining(&self, Membership { metadata, .. }: &Membership) -> Result<()> {
+        match metadata.get(&DiskRecord::key(self.id)).await?.map(|it| it.value.state) {
+            Some(DiskState::Draining) => Err(Error::unavailable("it is being drained")),
+            _ => Ok(()),
+        }
     }
 
     /// Reads the record, and first corrects it if the disk knows better.

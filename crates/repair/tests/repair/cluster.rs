@@ -1,15 +1,17 @@
 //! Disks in memory, one on each machine, whose calls take time and can be cut.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tessera_disk::*;
 use tessera_metadata::{Identity, Metadata};
-use tessera_objects::{Bucket, MemoryBucket, Payload};
+use tessera_objects::{Bucket, Error as MediumError, MemoryBucket, Payload};
 use tessera_repair::{Need, Needs, Order, Repair, Settings, Status};
 use tessera_runtime::{random, simulation};
 use tokio::task::JoinHandle;
@@ -29,6 +31,8 @@ pub(crate) struct Shared {
     memory: MemoryDisks,
     servers: Mutex<BTreeMap<usize, Running>>,
     pub(crate) cut: Mutex<BTreeSet<usize>>,
+    /// What each machine's disk answers to every write, if it takes none.
+    pub(crate) refusals: Mutex<BTreeMap<usize, fn() -> MediumError>>,
     pub(crate) interference: Mutex<Option<Interference>>,
     pub(crate) needed: Mutex<BTreeSet<String>>,
     pub(crate) acknowledged: Mutex<BTreeMap<String, VolumeId>>,
@@ -78,6 +82,32 @@ impl Line for SlowLine {
     }
 }
 
+struct Refusing(Cluster, usize, Arc<MemoryBucket>);
+
+#[tessera_runtime::boxed]
+impl Bucket for Refusing {
+    async fn put(&self, name: &str, payload: Payload) -> Result<(), MediumError> {
+        self.0.refusals.lock().get(&self.1).map_or(Ok(()), |refusal| Err(refusal()))?;
+        self.2.put(name, payload).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes, MediumError> {
+        self.2.get(name, range).await
+    }
+
+    async fn stamp(&self, name: &str) -> Result<String, MediumError> {
+        self.2.stamp(name).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), MediumError> {
+        self.2.delete(name).await
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64), MediumError>> {
+        self.2.list(prefix)
+    }
+}
+
 impl Connector for Cluster {
     fn connect(&self, record: &DiskRecord) -> Arc<dyn Disk> {
         let machine = record.site.address.parse().unwrap_or(usize::MAX);
@@ -94,13 +124,15 @@ impl Needs for Cluster {
 
 impl Cluster {
     pub(crate) async fn of(machines: usize) -> Self {
-        let (memory, servers, cut, interference, needed, acknowledged) = Default::default();
+        let (memory, servers, cut, refusals, interference, needed, acknowledged) =
+            Default::default();
         let metadata = Metadata::in_memory(4);
         let cluster = Self(Arc::new(Shared {
             metadata,
             memory,
             servers,
             cut,
+            refusals,
             interference,
             needed,
             acknowledged,
@@ -133,7 +165,11 @@ impl Cluster {
             machine: format!("m{machine}"),
             ..Site::default()
         };
-        let bay = self.memory.start(site, Medium::roomy(bucket.clone())).await.unwrap();
+        let bay = self
+            .memory
+            .start(site, Medium::roomy(Arc::new(Refusing(self.clone(), machine, bucket.clone()))))
+            .await
+            .unwrap();
         self.memory.join(&bay, &self.metadata, IDENTITY).await.unwrap();
         let (metadata, connector, tended) =
             (self.metadata.clone(), Arc::new(self.clone()), bay.clone());

@@ -58,7 +58,7 @@ enum Verb {
     GiveUp {
         #[command(flatten)]
         named: Named,
-        /// Go on even if a volume has no other complete holder
+        /// Go on even if a volume has no other complete holder, or over two of the logs' disks are lost
         // It lets a store go on after three disks of one volume are destroyed; there is no gain to measure.
         // It is off because those volumes' packs then count as lost (journal/own-disks-repair.md).
         #[arg(long)]
