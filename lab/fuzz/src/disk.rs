@@ -133,12 +133,13 @@ fn calls() -> Vec<Vec<u8>> {
 }
 
 async fn greet(stream: &mut DuplexStream) {
-    let (mut theirs, ours) = ([0; 48], [1; 32]);
-    stream.read_exact(&mut theirs).await.unwrap();
     let key = blake3::derive_key("tessera disk key 1", KEY.as_bytes());
-    let proof = blake3::keyed_hash(&key, &[&theirs[16..], &ours, b"use"].concat());
-    stream.write_all(&[ours, proof.into(), [0; 32]].concat()).await.unwrap();
-    stream.read_exact(&mut [0; 33]).await.unwrap();
+    let sign = |parts: &[&[u8]]| <[u8; 32]>::from(blake3::keyed_hash(&key, &parts.concat()));
+    let (ours, mut reply) = ([1; 32], [0; 80]);
+    let opening = [b"tessera-disk/1\r\n", &ours[..], &[0; 2], &sign(&[b"open\0", &ours])];
+    stream.write_all(&opening.concat()).await.unwrap();
+    stream.read_exact(&mut reply).await.unwrap();
+    stream.write_all(&[sign(&[b"use\0", &ours, &reply[16..48]]), [0; 32]].concat()).await.unwrap();
 }
 
 fn messages(mut input: &[u8]) -> Vec<u8> {

@@ -120,11 +120,14 @@ impl WireConnector {
         let mut kept = self.take_idle(address);
         loop {
             let was_kept = kept.is_some();
-            let mut connection = match kept.take() {
-                Some(connection) => connection,
-                None => limited(CONNECT_TIME, self.open(address)).await.map_err(failed)??,
+            let (mut connection, is_sent) = match kept.take() {
+                Some(connection) => (connection, false),
+                None => {
+                    limited(CONNECT_TIME, self.open(address, &call)).await.map_err(failed)??
+                }
             };
-            match limited(CALL_TIME, converse(&mut connection, &call, &body)).await {
+            let unsent = (!is_sent).then_some(&body);
+            match limited(CALL_TIME, converse(&mut connection, &call, unsent)).await {
                 Ok(answer) => {
                     self.keep(address, connection);
                     return Ok(answer);
@@ -136,7 +139,8 @@ impl WireConnector {
         }
     }
 
-    async fn open(&self, address: &str) -> io::Result<Result<Connection>> {
+    /// Also says whether the `first` call has gone with the greeting.
+    async fn open(&self, address: &str, first: &Call) -> io::Result<Result<(Connection, bool)>> {
         let (wants_tls, authority) = authority_of(address).map_err(io::Error::other)?;
         let stream = TcpStream::connect(authority).await?;
         stream.set_nodelay(true)?;
@@ -152,8 +156,9 @@ impl WireConnector {
             }
         };
         let ClientSettings { key, delete_key, .. } = &self.0.settings;
-        let greeted = greeting::as_client(&mut connection, key, delete_key.as_ref()).await?;
-        Ok(greeted.map(|()| connection))
+        let greeted =
+            greeting::as_client(&mut connection, (key, delete_key.as_ref()), first).await?;
+        Ok(greeted.map(|is_sent| (connection, is_sent)))
     }
 
     fn take_idle(&self, address: &str) -> Option<Connection> {
@@ -184,9 +189,11 @@ async fn limited<T>(limit: Duration, work: impl Future<Output = io::Result<T>>) 
 async fn converse(
     connection: &mut Connection,
     call: &Call,
-    body: &Payload,
+    unsent_body: Option<&Payload>,
 ) -> io::Result<(Answer, Payload)> {
-    message::send(connection, call, body, call.is_checked()).await?;
+    if let Some(body) = unsent_body {
+        message::send(connection, call, body, call.is_checked()).await?;
+    }
     let (answer, pending) = message::receive_head(connection, MAX_OBJECT_BYTES).await?;
     Ok((answer, message::receive_body(connection, pending, call.is_checked()).await?))
 }

@@ -23,7 +23,7 @@ const LONGEST_STALL: Duration = Duration::from_secs(15);
 const MOST_SLICES: usize = 1024;
 
 /// What a head says of the body that follows it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Pending {
     pub(super) bytes: usize,
     checksum: u32,

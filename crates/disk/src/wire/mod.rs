@@ -35,6 +35,11 @@ enum Call {
 }
 
 impl Call {
+    /// Whether it does no harm if someone who overheard it sends it again.
+    fn is_read(&self) -> bool {
+        matches!(self, Self::Disk(_, Request::Get { .. }))
+    }
+
     /// Whether the wire must check its bodies. An object is put with its writer's checksum, and whoever reads
     /// one checks each chunk.
     fn is_checked(&self) -> bool {

@@ -18,7 +18,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::greeting::{self, Rights};
+use super::greeting::{self, Opened, Rights};
+use super::message::Pending;
 use super::metrics::Metrics;
 use super::{Answer, Call, Connection, Key, Stream, buffered, message};
 use crate::holder::Body;
@@ -130,14 +131,17 @@ impl Server {
         }
     }
 
-    async fn greet(&self, stream: impl Stream + 'static) -> io::Result<(Connection, Rights)> {
-        let ServerSettings { key, delete_key, tls, .. } = &self.settings;
+    async fn greet(
+        &self,
+        stream: impl Stream + 'static,
+    ) -> io::Result<(Connection, Option<Opened>)> {
+        let ServerSettings { key, tls, .. } = &self.settings;
         let mut connection = match tls {
             Some(acceptor) => buffered(acceptor().accept(stream).await?),
             None => buffered(stream),
         };
-        let rights = greeting::as_server(&mut connection, key, delete_key).await?;
-        Ok((connection, rights))
+        let opened = greeting::as_server(&mut connection, key).await?;
+        Ok((connection, opened))
     }
 
     /// Serves one connection until it ends.
@@ -145,39 +149,54 @@ impl Server {
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     ) -> io::Result<()> {
-        let (mut connection, rights) = timeout(GREETING_TIME, self.greet(stream)).await??;
+        let (mut connection, opened) = timeout(GREETING_TIME, self.greet(stream)).await??;
+        let mut rights = Rights::Nothing;
+        if let Some(mut opened) = opened {
+            if let Some(read) = opened.read.take() {
+                self.take(&mut connection, (read, Pending::default()), Rights::ReadAndWrite)
+                    .await?;
+            }
+            let keys = (&self.settings.key, &self.settings.delete_key);
+            rights =
+                timeout(GREETING_TIME, greeting::rights(&mut connection, &opened, keys)).await??;
+        }
         if rights == Rights::Nothing {
             self.metrics.refused("wrong_key");
             return Ok(());
         }
         loop {
             let head = message::receive_head(&mut connection, MOST_REQUEST_BYTES);
-            let (call, pending) = timeout(IDLE_TIME, head).await??;
-            let (began, is_checked) = (Instant::now(), Call::is_checked(&call));
-            let _room_for_request = room_in(&self.incoming, pending.bytes as u64).await;
-            let body = match call {
-                Call::Disk(_, Request::Put { .. }) => {
-                    Body::Framed(message::receive_object(&mut connection, pending).await?)
-                }
-                _ => {
-                    Body::Plain(message::receive_body(&mut connection, pending, is_checked).await?)
-                }
-            };
-            let Call::Disk(disk, request) = call else {
-                let census = self.bays.iter().filter_map(|(bay, _)| bay.describe()).collect();
-                message::send(&mut connection, &Answer::Census(census), &Payload::new(), true)
-                    .await?;
-                continue;
-            };
-            let name = request.name();
-            let (reply, body, _room_for_reply) =
-                match self.answer(disk, request, body, rights).await {
-                    Ok(((reply, body), room)) => (Ok(reply), body, room),
-                    Err(error) => (Err(error), Payload::new(), None),
-                };
-            self.metrics.called(name, &reply, began, (pending.bytes, body.content_length()));
-            message::send(&mut connection, &Answer::Disk(reply), &body, is_checked).await?;
+            let head = timeout(IDLE_TIME, head).await??;
+            self.take(&mut connection, head, rights).await?;
         }
+    }
+
+    /// Receives the rest of one call, and sends its answer.
+    async fn take(
+        &self,
+        connection: &mut Connection,
+        (call, pending): (Call, Pending),
+        rights: Rights,
+    ) -> io::Result<()> {
+        let (began, is_checked) = (Instant::now(), Call::is_checked(&call));
+        let _room_for_request = room_in(&self.incoming, pending.bytes as u64).await;
+        let body = match call {
+            Call::Disk(_, Request::Put { .. }) => {
+                Body::Framed(message::receive_object(connection, pending).await?)
+            }
+            _ => Body::Plain(message::receive_body(connection, pending, is_checked).await?),
+        };
+        let Call::Disk(disk, request) = call else {
+            let census = self.bays.iter().filter_map(|(bay, _)| bay.describe()).collect();
+            return message::send(connection, &Answer::Census(census), &Payload::new(), true).await;
+        };
+        let name = request.name();
+        let (reply, body, _room_for_reply) = match self.answer(disk, request, body, rights).await {
+            Ok(((reply, body), room)) => (Ok(reply), body, room),
+            Err(error) => (Err(error), Payload::new(), None),
+        };
+        self.metrics.called(name, &reply, began, (pending.bytes, body.content_length()));
+        message::send(connection, &Answer::Disk(reply), &body, is_checked).await
     }
 
     /// The reply holds its room until it has been sent.

@@ -11,6 +11,8 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::rig::*;
 
+const PROTOCOL: &[u8; 16] = b"tessera-disk/1\r\n";
+
 #[tokio::test]
 async fn reading_takes_the_first_key_and_deleting_or_replacing_both() {
     let rig = Rig::over_the_wire(server_settings(), client_settings()).await;
@@ -93,12 +95,52 @@ async fn connections_past_the_limit_and_those_without_a_key_are_closed() {
     let address = rig.record(0).site.address;
     let connect = || TcpStream::connect(authority_of(&address).unwrap().1);
     let mut first = connect().await.unwrap();
-    first.read_exact(&mut [0; 48]).await.unwrap();
     assert_eq!(connect().await.unwrap().read(&mut [0]).await.unwrap(), 0);
-    first.write_all(&[b'x'; 96]).await.unwrap();
+    first.write_all(&[&PROTOCOL[..], &[0; 66]].concat()).await.unwrap();
     let mut rest = Vec::new();
     first.read_to_end(&mut rest).await.unwrap();
-    assert_eq!(rest, [0; 33]);
+    assert_eq!(rest, [&PROTOCOL[..], &[0; 64]].concat());
+}
+
+/// The first bytes that a node sends on a new connection for this call, before it has heard any.
+async fn opening_of<T>(rig: &Rig, call: impl AsyncFnOnce(Arc<dyn Disk>) -> T) -> Vec<u8> {
+    let (listener, mut record) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), rig.record(0));
+    record.site.address = listener.local_addr().unwrap().to_string();
+    let overhear = async {
+        let (mut stream, mut opening) = (listener.accept().await.unwrap().0, vec![0; 50]);
+        stream.read_exact(&mut opening).await.unwrap();
+        opening.resize(50 + usize::from(u16::from_be_bytes([opening[48], opening[49]])) + 32, 0);
+        stream.read_exact(&mut opening[50..]).await.unwrap();
+        opening
+    };
+    let disk = WireConnector::new(client_settings()).unwrap().connect(&record);
+    tokio::join!(call(disk), overhear).1
+}
+
+#[tokio::test]
+async fn an_opening_fetches_its_own_read_at_once_and_gives_no_other_right() {
+    let rig = Rig::over_the_wire(server_settings(), client_settings()).await;
+    let (volume, address) = (rig.volume().await, rig.record(0).site.address);
+    rig.write(volume, "a", 50).await;
+    // What the server sends to someone who has only these bytes, and no key.
+    let heard = async |opening: &[u8]| {
+        let mut stream = TcpStream::connect(authority_of(&address).unwrap().1).await.unwrap();
+        stream.write_all(opening).await.unwrap();
+        stream.shutdown().await.unwrap();
+        let mut heard = Vec::new();
+        stream.read_to_end(&mut heard).await.ok();
+        heard
+    };
+    let read = opening_of(&rig, async |disk| disk.get(volume, "a", 0..50).await).await;
+    assert!(heard(&read).await.ends_with(&content(50)));
+    for place in 0..read.len() {
+        let mut changed = read.clone();
+        changed[place] ^= 1;
+        assert!(heard(&changed).await.len() <= 80, "{place}");
+    }
+    let delete = opening_of(&rig, async |disk| disk.delete(volume, "a").await).await;
+    assert_eq!(heard(&[&delete[..], &[0; 64]].concat()).await.len(), 80);
+    assert_eq!(rig.disk(0).get(volume, "a", 0..50).await, Ok(content(50)));
 }
 
 #[tokio::test]
