@@ -1,10 +1,13 @@
 //! The inner loops of the tree coder, in the best form that this processor runs.
 //!
+//! Most bytes end in a node of which the left child is a leaf, or both are. A leaf's bytes are all the
+//! same, so they are never stored. `LEAVES` counts such children, from the left.
+//!
 //! Every form gives the same bytes. All indexing is checked, so the only unsafe act is to call a
 //! function that needs a processor feature, and a [`Kernel`] is the proof that it is there.
 
 #[cfg(target_arch = "x86_64")]
-use super::x86::{Avx512, Ssse3};
+use super::x86::{Avx2, Avx512};
 
 /// Kernels work in blocks of this many bytes, and may read and write one block past any end.
 pub(super) const SLACK: usize = 64;
@@ -13,22 +16,22 @@ pub(super) const SLACK: usize = 64;
 pub(super) enum Kernel {
     Portable,
     #[cfg(target_arch = "x86_64")]
-    Ssse3(Ssse3),
+    Avx2(Avx2),
     #[cfg(target_arch = "x86_64")]
     Avx512(Avx512),
 }
 
 /// Calls the function of that name in whichever form the kernel has.
 macro_rules! dispatch {
-    ($kernel:expr, $function:ident($($argument:expr),*)) => {
+    ($kernel:expr, $function:ident $(::<$leaves:ident>)? ($($argument:expr),*)) => {
         match $kernel {
-            Kernel::Portable => $function($($argument),*),
-            // SAFETY: an `Ssse3` exists only if the processor has the features that it enables.
+            Kernel::Portable => $function$(::<$leaves>)?($($argument),*),
+            // SAFETY: an `Avx2` exists only if the processor has the features that it enables.
             #[cfg(target_arch = "x86_64")]
-            Kernel::Ssse3(proof) => unsafe { proof.$function($($argument),*) },
+            Kernel::Avx2(proof) => unsafe { proof.$function$(::<$leaves>)?($($argument),*) },
             // SAFETY: likewise for an `Avx512`.
             #[cfg(target_arch = "x86_64")]
-            Kernel::Avx512(proof) => unsafe { proof.$function($($argument),*) },
+            Kernel::Avx512(proof) => unsafe { proof.$function$(::<$leaves>)?($($argument),*) },
         }
     };
 }
@@ -40,7 +43,7 @@ impl Kernel {
         let kernels = [
             Some(Self::Portable),
             #[cfg(target_arch = "x86_64")]
-            Ssse3::detect().map(Self::Ssse3),
+            Avx2::detect().map(Self::Avx2),
             #[cfg(target_arch = "x86_64")]
             Avx512::detect().map(Self::Avx512),
         ];
@@ -58,7 +61,7 @@ impl Kernel {
 
     /// Sends the first `count` ranks that are below `pivot` to the start of `children` and the
     /// others to `right_at`, and appends a bit for each to `bitmap`: set if it went right.
-    pub(super) fn split(
+    pub(super) fn split<const LEAVES: usize>(
         self,
         ranks: &[u8],
         count: usize,
@@ -70,7 +73,8 @@ impl Kernel {
         let (start, blocks) = (bitmap.len(), &ranks.as_chunks().0[..count.div_ceil(SLACK)]);
         bitmap.resize(start + blocks.len() * 8, 0);
         let (left, right) = children.split_at_mut(right_at);
-        dispatch!(self, split(blocks, pivot, left, right, bitmap[start..].as_chunks_mut().0));
+        let words = bitmap[start..].as_chunks_mut().0;
+        dispatch!(self, split::<LEAVES>(blocks, pivot, left, right, words));
         // Whatever lay past the end was split too, but after all that matters.
         bitmap.truncate(start + count.div_ceil(8));
         if let Some(last) = bitmap.last_mut() {
@@ -82,29 +86,30 @@ impl Kernel {
         dispatch!(self, count_ones(bitmap))
     }
 
-    /// The inverse of [`Self::split`].
-    pub(super) fn merge(self, bitmap: &[u8], children: &[u8], right_at: usize, output: &mut [u8]) {
-        let (left, right) = children.split_at(right_at);
-        dispatch!(self, merge(bitmap, left, right, output.as_chunks_mut().0));
+    /// The inverse of [`Self::split`]. It fills `output` exactly.
+    pub(super) fn merge<const LEAVES: usize>(
+        self,
+        bitmap: &[u8],
+        leaves: [u8; LEAVES],
+        (children, right_at): (&[u8], usize),
+        output: &mut [u8],
+    ) {
+        let (mut sides, (blocks, rest)) = (children.split_at(right_at), output.as_chunks_mut());
+        let (words, last_bits) = bitmap.split_at(8 * blocks.len());
+        let (mut last_word, mut last_block) = ([[0; 8]], [[0; SLACK]]);
+        last_word[0][..last_bits.len()].copy_from_slice(last_bits);
+        for (words, blocks) in [(words.as_chunks().0, blocks), (&last_word, &mut last_block)] {
+            sides = dispatch!(self, merge::<LEAVES>(words, leaves, sides, blocks));
+        }
+        rest.copy_from_slice(&last_block[0][..rest.len()]);
     }
 }
 
 pub(super) type Block = [u8; SLACK];
-
-/// Calls `step` with each word of a bitmap, the last one padded with zeros, and with its block.
-#[inline(always)]
-pub(super) fn for_each_word(
-    bitmap: &[u8],
-    blocks: &mut [Block],
-    mut step: impl FnMut(u64, &mut Block),
-) {
-    let (words, rest) = bitmap.as_chunks::<8>();
-    let last = rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
-    // With a second call, the compiler would not inline `step`, and would keep its state in memory.
-    for (number, block) in blocks[..bitmap.len().div_ceil(8)].iter_mut().enumerate() {
-        step(words.get(number).map_or(last, |word| u64::from_le_bytes(*word)), block);
-    }
-}
+/// A bit for each byte of a block.
+pub(super) type Word = [u8; 8];
+/// What is left of the bytes of a node's two children.
+pub(super) type Sides<'a> = (&'a [u8], &'a [u8]);
 
 #[inline(always)]
 pub(super) fn translate(bytes: &[u8], table: &[u8; 256], output: &mut [u8]) {
@@ -121,13 +126,21 @@ pub(super) fn count_ones(bitmap: &[u8]) -> usize {
 
 // The bits are as unpredictable as can be, so these two touch both sides and never branch on one.
 
-fn split(blocks: &[Block], pivot: u8, left: &mut [u8], right: &mut [u8], words: &mut [[u8; 8]]) {
+fn split<const LEAVES: usize>(
+    blocks: &[Block],
+    pivot: u8,
+    left: &mut [u8],
+    right: &mut [u8],
+    words: &mut [Word],
+) {
     let (mut lefts, mut rights) = (0, 0);
     for (block, output) in blocks.iter().zip(words) {
         let mut word = 0u64;
         for (bit, &rank) in block.iter().enumerate() {
             let goes_right = usize::from(rank >= pivot);
-            (left[lefts], right[rights]) = (rank, rank);
+            if LEAVES < 2 {
+                (left[lefts], right[rights]) = (rank, rank);
+            }
             (lefts, rights) = (lefts + 1 - goes_right, rights + goes_right);
             word |= (goes_right as u64) << bit;
         }
@@ -135,13 +148,24 @@ fn split(blocks: &[Block], pivot: u8, left: &mut [u8], right: &mut [u8], words: 
     }
 }
 
-fn merge(bitmap: &[u8], left: &[u8], right: &[u8], blocks: &mut [Block]) {
+fn merge<'a, const LEAVES: usize>(
+    words: &[Word],
+    leaves: [u8; LEAVES],
+    (left, right): Sides<'a>,
+    blocks: &mut [Block],
+) -> Sides<'a> {
     let (mut lefts, mut rights) = (0, 0);
-    for_each_word(bitmap, blocks, |word, block| {
+    for (word, block) in words.iter().zip(blocks) {
         for (bit, output) in block.iter_mut().enumerate() {
-            let goes_right = (word >> bit & 1) as usize;
-            *output = std::hint::select_unpredictable(goes_right == 1, right[rights], left[lefts]);
+            let goes_right = (u64::from_le_bytes(*word) >> bit & 1) as usize;
+            let left = leaves.first().unwrap_or_else(|| &left[lefts]);
+            let right = leaves.get(1).unwrap_or_else(|| &right[rights]);
+            *output = std::hint::select_unpredictable(goes_right == 1, *right, *left);
             (lefts, rights) = (lefts + 1 - goes_right, rights + goes_right);
         }
-    });
+    }
+    (
+        if LEAVES < 1 { &left[lefts..] } else { left },
+        if LEAVES < 2 { &right[rights..] } else { right },
+    )
 }

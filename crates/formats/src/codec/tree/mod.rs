@@ -64,9 +64,14 @@ fn encode_with(kernel: Kernel, plain: &[u8], stored: &mut Vec<u8>) {
 /// Neighbours are often equal, so they go to different tables, where they do not wait on each other.
 fn histogram(bytes: &[u8]) -> [u32; 256] {
     let mut tables = [[0u32; 256]; 8];
-    let (words, rest) = bytes.as_chunks::<8>();
-    for word in words {
-        tables.iter_mut().zip(word).for_each(|(table, &byte)| table[usize::from(byte)] += 1);
+    let (steps, rest) = bytes.as_chunks::<32>();
+    for step in steps {
+        // These are loaded first, since a load may have to wait for the addresses of earlier stores.
+        for word in bytemuck::cast::<_, [u64; 4]>(*step) {
+            for (place, table) in tables.iter_mut().enumerate() {
+                table[usize::from((word >> (8 * place)) as u8)] += 1;
+            }
+        }
     }
     rest.iter().for_each(|&byte| tables[0][usize::from(byte)] += 1);
     std::array::from_fn(|byte| tables.iter().map(|table| table[byte]).sum())
@@ -89,7 +94,12 @@ impl Encoder<'_> {
         let right_at = self.below[pivot] - start + (pivot - ranks.start) * SLACK;
 
         self.stored.push((pivot - ranks.start) as u8);
-        self.kernel.split(node, end - start, pivot as u8, spare, right_at, self.stored);
+        let split = match (pivot - ranks.start, ranks.end - pivot) {
+            (1, 1) => Kernel::split::<2>,
+            (1, _) => Kernel::split::<1>,
+            _ => Kernel::split::<0>,
+        };
+        split(self.kernel, node, end - start, pivot as u8, spare, right_at, self.stored);
         self.node(ranks.start..pivot, spare, node);
         self.node(pivot..ranks.end, &mut spare[right_at..], &mut node[right_at..]);
     }
@@ -99,39 +109,57 @@ fn decode_with(kernel: Kernel, mut stored: &[u8], plain: &mut [u8]) -> Option<()
     let symbol_count = usize::from(stored.try_get_u8().ok()?) + 1;
     let symbols = stored.split_off(..symbol_count)?;
     WORK.with_borrow_mut(|[node, spare]| {
-        decode_node(kernel, &mut stored, symbols, plain.len(), node, spare)?;
-        stored.is_empty().then(|| plain.copy_from_slice(&node[..plain.len()]))
-    })
+        Decoder { kernel, stored: &mut stored }.node(symbols, plain.len(), node, spare, Some(plain))
+    })?;
+    stored.is_empty().then_some(())
 }
 
-/// Puts the `count` bytes that pass through a node at the start of `node`.
-fn decode_node(
+struct Decoder<'a, 'b> {
     kernel: Kernel,
-    stored: &mut &[u8],
-    symbols: &[u8],
-    count: usize,
-    node: &mut [u8],
-    spare: &mut [u8],
-) -> Option<()> {
-    if let [only] = symbols {
-        node[..count].fill(*only);
-        return Some(());
-    }
-    let pivot = usize::from(stored.try_get_u8().ok()?);
-    let (left, right) =
-        symbols.split_at_checked(pivot).filter(|(l, r)| !l.is_empty() && !r.is_empty())?;
-    let bitmap = stored.split_off(..count.div_ceil(8))?;
-    if !count.is_multiple_of(8) && bitmap[count / 8] >> (count % 8) != 0 {
-        return None;
-    }
-    let right_count = kernel.count_ones(bitmap);
-    let left_count = count - right_count;
-    let right_at = left_count + left.len() * SLACK;
+    stored: &'a mut &'b [u8],
+}
 
-    decode_node(kernel, stored, left, left_count, spare, node)?;
-    decode_node(kernel, stored, right, right_count, &mut spare[right_at..], &mut node[right_at..])?;
-    kernel.merge(bitmap, spare, right_at, node);
-    Some(())
+impl Decoder<'_, '_> {
+    /// Puts the `count` bytes that pass through a node in `output`, or else at the start of `node`.
+    fn node(
+        &mut self,
+        symbols: &[u8],
+        count: usize,
+        node: &mut [u8],
+        spare: &mut [u8],
+        output: Option<&mut [u8]>,
+    ) -> Option<()> {
+        if let [only] = symbols {
+            output.unwrap_or(&mut node[..count]).fill(*only);
+            return Some(());
+        }
+        let pivot = usize::from(self.stored.try_get_u8().ok()?);
+        let (left, right) =
+            symbols.split_at_checked(pivot).filter(|(l, r)| !l.is_empty() && !r.is_empty())?;
+        let bitmap = self.stored.split_off(..count.div_ceil(8))?;
+        if !count.is_multiple_of(8) && bitmap[count / 8] >> (count % 8) != 0 {
+            return None;
+        }
+        if let &[left, right] = symbols {
+            let output = output.unwrap_or(&mut node[..count]);
+            self.kernel.merge(bitmap, [left, right], (&[], 0), output);
+            return Some(());
+        }
+        let right_count = self.kernel.count_ones(bitmap);
+        let left_count = count - right_count;
+        let right_at = left_count + left.len() * SLACK;
+
+        if left.len() > 1 {
+            self.node(left, left_count, spare, node, None)?;
+        }
+        self.node(right, right_count, &mut spare[right_at..], &mut node[right_at..], None)?;
+        let (children, output) = ((&*spare, right_at), output.unwrap_or(&mut node[..count]));
+        match *left {
+            [only] => self.kernel.merge(bitmap, [only], children, output),
+            _ => self.kernel.merge(bitmap, [], children, output),
+        }
+        Some(())
+    }
 }
 
 #[cfg(test)]

@@ -1,16 +1,17 @@
 //! The tree coder's kernels for x86-64. `kernel.rs` says what each function does.
 
 use std::arch::x86_64::{
-    __m128i, __m512i, _mm_add_epi8, _mm_adds_epu8, _mm_cmpeq_epi8, _mm_max_epu8, _mm_movemask_epi8,
-    _mm_or_si128, _mm_set1_epi8, _mm_shuffle_epi8, _mm_unpackhi_epi64, _mm_xor_si128,
-    _mm512_cmpge_epu8_mask, _mm512_mask_blend_epi8, _mm512_mask_expand_epi8,
-    _mm512_maskz_compress_epi8, _mm512_maskz_expand_epi8, _mm512_movepi8_mask,
-    _mm512_permutex2var_epi8, _mm512_set1_epi8,
+    __m128i, __m256i, __m512i, _mm_shuffle_epi8, _mm_unpackhi_epi64, _mm256_add_epi8,
+    _mm256_adds_epu8, _mm256_and_si256, _mm256_blendv_epi8, _mm256_cmpeq_epi8, _mm256_max_epu8,
+    _mm256_movemask_epi8, _mm256_or_si256, _mm256_set_m128i, _mm256_set1_epi8, _mm256_set1_epi32,
+    _mm256_shuffle_epi8, _mm256_xor_si256, _mm512_cmpge_epu8_mask, _mm512_mask_blend_epi8,
+    _mm512_mask_expand_epi8, _mm512_maskz_compress_epi8, _mm512_maskz_expand_epi8,
+    _mm512_movepi8_mask, _mm512_permutex2var_epi8, _mm512_set1_epi8,
 };
 
 use bytemuck::cast;
 
-use super::kernel::{self, Block, SLACK, for_each_word};
+use super::kernel::{self, Block, SLACK, Sides, Word};
 
 /// Proof of AVX-512 with byte compression and expansion: Ice Lake, Zen 4 and later.
 #[derive(Clone, Copy, Debug)]
@@ -41,23 +42,23 @@ impl Avx512 {
     }
 
     #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
-    pub(super) fn split(
+    pub(super) fn split<const LEAVES: usize>(
         self,
         blocks: &[Block],
         pivot: u8,
         mut left: &mut [u8],
         mut right: &mut [u8],
-        words: &mut [[u8; 8]],
+        words: &mut [Word],
     ) {
         for (block, output) in blocks.iter().zip(words) {
             let block = cast(*block);
             let word = _mm512_cmpge_epu8_mask(block, _mm512_set1_epi8(pivot as i8));
-            put::<64>(
-                &mut left,
-                cast(_mm512_maskz_compress_epi8(!word, block)),
-                word.count_zeros(),
-            );
-            put::<64>(&mut right, cast(_mm512_maskz_compress_epi8(word, block)), word.count_ones());
+            if LEAVES < 1 {
+                put(&mut left, cast(_mm512_maskz_compress_epi8(!word, block)), word.count_zeros());
+            }
+            if LEAVES < 2 {
+                put(&mut right, cast(_mm512_maskz_compress_epi8(word, block)), word.count_ones());
+            }
             *output = word.to_le_bytes();
         }
     }
@@ -68,25 +69,33 @@ impl Avx512 {
     }
 
     #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
-    pub(super) fn merge(
+    pub(super) fn merge<'a, const LEAVES: usize>(
         self,
-        bitmap: &[u8],
-        mut left: &[u8],
-        mut right: &[u8],
+        words: &[Word],
+        leaves: [u8; LEAVES],
+        (mut left, mut right): Sides<'a>,
         blocks: &mut [Block],
-    ) {
-        for_each_word(bitmap, blocks, |word, block| {
-            let lefts =
-                _mm512_maskz_expand_epi8(!word, cast(*take::<64>(&mut left, word.count_zeros())));
-            let rights = cast(*take::<64>(&mut right, word.count_ones()));
-            *block = cast(_mm512_mask_expand_epi8(lefts, word, rights));
-        });
+    ) -> Sides<'a> {
+        for (word, block) in words.iter().zip(blocks) {
+            let word = u64::from_le_bytes(*word);
+            let lefts = match leaves.first() {
+                Some(leaf) => _mm512_set1_epi8(*leaf as i8),
+                None => _mm512_maskz_expand_epi8(!word, cast(*take(&mut left, word.count_zeros()))),
+            };
+            *block = cast(match leaves.get(1) {
+                Some(leaf) => _mm512_mask_blend_epi8(word, lefts, _mm512_set1_epi8(*leaf as i8)),
+                None => {
+                    _mm512_mask_expand_epi8(lefts, word, cast(*take(&mut right, word.count_ones())))
+                }
+            });
+        }
+        (left, right)
     }
 }
 
-/// Proof of a byte shuffle, with which tables do the same for up to sixteen bytes at a time.
+/// Proof of AVX2, whose byte shuffle does the same with tables, for sixteen bytes in each half.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Ssse3(());
+pub(super) struct Avx2(());
 
 /// For each byte of a bitmap, a shuffle that moves the lefts to the low half and the rights to the
 /// high half.
@@ -118,26 +127,29 @@ static MERGES: [[[u8; 16]; 256]; 2] = {
     [first, second]
 };
 
-impl Ssse3 {
+impl Avx2 {
     pub(super) fn detect() -> Option<Self> {
-        (is_x86_feature_detected!("ssse3") && is_x86_feature_detected!("popcnt"))
-            .then_some(Self(()))
+        let is_present = is_x86_feature_detected!("avx2")
+            && is_x86_feature_detected!("bmi2")
+            && is_x86_feature_detected!("popcnt");
+        is_present.then_some(Self(()))
     }
 
-    #[target_feature(enable = "ssse3")]
+    #[target_feature(enable = "avx2")]
     pub(super) fn translate(self, bytes: &[u8], table: &[u8; 256], output: &mut [u8]) {
         // A shuffle looks up one row of sixteen entries. Exponents lie in a few rows.
         let rows = (0..).zip(table.as_chunks::<16>().0).filter(|(_, row)| **row != [0; 16]);
-        let rows = rows.map(|(number, row): (u8, _)| (cast([number << 4; 16]), cast(*row)));
-        let rows: Vec<(__m128i, __m128i)> = rows.collect();
-        let (blocks, rest) = bytes.as_chunks::<SLACK>();
-        for (block, output) in blocks.iter().zip(output.as_chunks_mut::<SLACK>().0) {
-            let (block, mut found): ([__m128i; 4], [__m128i; 4]) = (cast(*block), cast([0_u64; 8]));
+        let rows = rows.map(|(number, row): (u8, _)| (cast([number << 4; 32]), cast([*row; 2])));
+        let rows: Vec<(__m256i, __m256i)> = rows.collect();
+        let (steps, rest) = bytes.as_chunks::<128>();
+        for (step, output) in steps.iter().zip(output.as_chunks_mut::<128>().0) {
+            let (step, mut found): ([__m256i; 4], [__m256i; 4]) = (cast(*step), cast([0_u64; 16]));
             for (first, row) in &rows {
-                for (found, bytes) in found.iter_mut().zip(block) {
+                for (found, bytes) in found.iter_mut().zip(step) {
                     // A byte of another row gets a negative index, which picks nothing.
-                    let index = _mm_adds_epu8(_mm_xor_si128(bytes, *first), _mm_set1_epi8(0x70));
-                    *found = _mm_or_si128(*found, _mm_shuffle_epi8(*row, index));
+                    let index =
+                        _mm256_adds_epu8(_mm256_xor_si256(bytes, *first), _mm256_set1_epi8(0x70));
+                    *found = _mm256_or_si256(*found, _mm256_shuffle_epi8(*row, index));
                 }
             }
             *output = cast(found);
@@ -145,85 +157,125 @@ impl Ssse3 {
         kernel::translate(rest, table, &mut output[bytes.len() - rest.len()..]);
     }
 
-    #[target_feature(enable = "ssse3,popcnt")]
-    pub(super) fn split(
+    #[target_feature(enable = "avx2,bmi2,popcnt")]
+    pub(super) fn split<const LEAVES: usize>(
         self,
         blocks: &[Block],
         pivot: u8,
         mut left: &mut [u8],
         mut right: &mut [u8],
-        words: &mut [[u8; 8]],
+        words: &mut [Word],
     ) {
+        // The bits come first, so that no store's address waits for the load just before it.
+        for (block, word) in blocks.iter().zip(&mut *words) {
+            let bits = |ranks| {
+                let raised = _mm256_max_epu8(ranks, _mm256_set1_epi8(pivot as i8));
+                _mm256_movemask_epi8(_mm256_cmpeq_epi8(raised, ranks))
+            };
+            let [low, high]: [__m256i; 2] = cast(*block);
+            *word = cast([bits(low), bits(high)]);
+        }
+        if LEAVES == 2 {
+            return;
+        }
         for (block, word) in blocks.iter().zip(words) {
             // Within one block the compiler can prove every index.
             let (lefts, rights) = (&mut left[..SLACK], &mut right[..SLACK]);
-            let (mut all, mut shuffled) = (0_u64, [[[0_u8; 8]; 2]; 8]);
+            let (all, mut shuffled) = (u64::from_le_bytes(*word), [[[0_u8; 8]; 2]; 8]);
+            let shuffle = |eighth: usize| cast(SPLITS[usize::from(word[eighth])]);
             for (quarter, ranks) in cast::<_, [__m128i; 4]>(*block).into_iter().enumerate() {
-                let raised = _mm_max_epu8(ranks, _mm_set1_epi8(pivot as i8));
-                let bits = _mm_movemask_epi8(_mm_cmpeq_epi8(raised, ranks)) as u16;
-                all |= u64::from(bits) << (16 * quarter);
-                let [first, second] = bits.to_le_bytes().map(|it| cast(SPLITS[usize::from(it)]));
-                shuffled[2 * quarter] = cast(_mm_shuffle_epi8(ranks, first));
-                shuffled[2 * quarter + 1] =
-                    cast(_mm_shuffle_epi8(_mm_unpackhi_epi64(ranks, ranks), second));
+                shuffled[2 * quarter] = cast(_mm_shuffle_epi8(ranks, shuffle(2 * quarter)));
+                let ranks = _mm_unpackhi_epi64(ranks, ranks);
+                shuffled[2 * quarter + 1] = cast(_mm_shuffle_epi8(ranks, shuffle(2 * quarter + 1)));
             }
             // The stores come last, since a load may have to wait until their addresses are known.
             for (eighth, [low, high]) in shuffled.into_iter().enumerate() {
                 let before = (all & ((1 << (8 * eighth)) - 1)).count_ones() as usize;
-                lefts[8 * eighth - before..][..8].copy_from_slice(&low);
+                if LEAVES == 0 {
+                    lefts[8 * eighth - before..][..8].copy_from_slice(&low);
+                }
                 rights[before..][..8].copy_from_slice(&high);
             }
-            *word = all.to_le_bytes();
             let went_right = all.count_ones() as usize;
             (left, right) = (&mut left[SLACK - went_right..], &mut right[went_right..]);
         }
     }
 
-    #[target_feature(enable = "popcnt")]
+    #[target_feature(enable = "avx2,popcnt")]
     pub(super) fn count_ones(self, bitmap: &[u8]) -> usize {
         kernel::count_ones(bitmap)
     }
 
-    #[target_feature(enable = "ssse3,popcnt")]
-    pub(super) fn merge(
+    #[target_feature(enable = "avx2,bmi2,popcnt")]
+    pub(super) fn merge<'a, const LEAVES: usize>(
         self,
-        bitmap: &[u8],
-        mut left: &[u8],
-        mut right: &[u8],
+        words: &[Word],
+        leaves: [u8; LEAVES],
+        (mut left, mut right): Sides<'a>,
         blocks: &mut [Block],
-    ) {
-        for_each_word(bitmap, blocks, |word, block| {
-            // Within one block the compiler can prove every index.
-            let mut lefts = &take::<SLACK>(&mut left, word.count_zeros())[..];
-            let mut rights = &take::<SLACK>(&mut right, word.count_ones())[..];
-            for (quarter, output) in block.as_chunks_mut::<16>().0.iter_mut().enumerate() {
-                let bits = (word >> (16 * quarter)) as u16;
-                let [first, second] = bits.to_le_bytes().map(usize::from);
-                let shuffle = _mm_add_epi8(cast(MERGES[0][first]), cast(MERGES[1][second]));
-                let complement = _mm_xor_si128(shuffle, _mm_set1_epi8(-1));
-                *output = cast(_mm_or_si128(
-                    _mm_shuffle_epi8(
-                        cast(*take::<16>(&mut lefts, 16 - bits.count_ones())),
-                        complement,
-                    ),
-                    _mm_shuffle_epi8(cast(*take::<16>(&mut rights, bits.count_ones())), shuffle),
-                ));
+    ) -> Sides<'a> {
+        let leaf = |side: usize| leaves.get(side).map(|leaf| _mm256_set1_epi8(*leaf as i8));
+        for (word, block) in words.iter().zip(blocks) {
+            let all = u64::from_le_bytes(*word);
+            if let (Some(left), Some(right)) = (leaf(0), leaf(1)) {
+                let pick = |bits| _mm256_blendv_epi8(left, right, spread(bits));
+                *block = cast([pick(all as u32), pick((all >> 32) as u32)]);
+                continue;
             }
-        });
+            // Within one block the compiler can prove every index.
+            let lefts = if LEAVES == 0 { take(&mut left, all.count_zeros()) } else { &[0; SLACK] };
+            let rights = take(&mut right, all.count_ones());
+            let rights_before = |quarter: usize| (all & ((1 << (16 * quarter)) - 1)).count_ones();
+            let sixteen = |side: &Block, at: usize| cast(*side[at..].first_chunk::<16>().unwrap());
+            let mut halves = [_mm256_set1_epi8(0); 2];
+            for (half, merged) in halves.iter_mut().enumerate() {
+                let (low, high) = (2 * half, 2 * half + 1);
+                let entry = |byte: usize| cast(MERGES[byte % 2][usize::from(word[byte])]);
+                let shuffle = _mm256_add_epi8(
+                    _mm256_set_m128i(entry(2 * high), entry(2 * low)),
+                    _mm256_set_m128i(entry(2 * high + 1), entry(2 * low + 1)),
+                );
+                let (to_low, to_high) = (rights_before(low) as usize, rights_before(high) as usize);
+                let rights = _mm256_set_m128i(sixteen(rights, to_high), sixteen(rights, to_low));
+                let rights = _mm256_shuffle_epi8(rights, shuffle);
+                *merged = if let Some(leaf) = leaf(0) {
+                    _mm256_blendv_epi8(rights, leaf, shuffle)
+                } else {
+                    let lefts = _mm256_set_m128i(
+                        sixteen(lefts, 16 * high - to_high),
+                        sixteen(lefts, 16 * low - to_low),
+                    );
+                    let complement = _mm256_xor_si256(shuffle, _mm256_set1_epi8(-1));
+                    _mm256_or_si256(_mm256_shuffle_epi8(lefts, complement), rights)
+                };
+            }
+            *block = cast(halves);
+        }
+        (left, right)
     }
 }
 
-/// Reads a whole vector, and moves on by the `used` bytes of it that count.
-#[inline(always)]
-fn take<'a, const N: usize>(input: &mut &'a [u8], used: u32) -> &'a [u8; N] {
-    let vector = input.first_chunk().expect("every region has slack");
-    *input = &input[used as usize..];
-    vector
+/// A byte for each bit: all ones if it is set.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn spread(bits: u32) -> __m256i {
+    let places: __m256i = cast([0x8040_2010_0804_0201_u64; 4]);
+    let bytes = cast([[0_u8; 8], [1; 8], [2; 8], [3; 8]]);
+    let repeated = _mm256_shuffle_epi8(_mm256_set1_epi32(bits as i32), bytes);
+    _mm256_cmpeq_epi8(_mm256_and_si256(repeated, places), places)
 }
 
-/// Writes a whole vector, and moves on by the `used` bytes of it that count.
+/// Reads a whole block, and moves on by the `used` bytes of it that count.
 #[inline(always)]
-fn put<const N: usize>(output: &mut &mut [u8], vector: [u8; N], used: u32) {
-    *output.first_chunk_mut().expect("every region has slack") = vector;
+fn take<'a>(input: &mut &'a [u8], used: u32) -> &'a Block {
+    let block = input.first_chunk().expect("every region has slack");
+    *input = &input[used as usize..];
+    block
+}
+
+/// Writes a whole block, and moves on by the `used` bytes of it that count.
+#[inline(always)]
+fn put(output: &mut &mut [u8], block: Block, used: u32) {
+    *output.first_chunk_mut().expect("every region has slack") = block;
     *output = &mut std::mem::take(output)[used as usize..];
 }
