@@ -5,6 +5,7 @@
 mod delta;
 mod planes;
 mod sample;
+mod transpose;
 mod tree;
 mod zstd;
 

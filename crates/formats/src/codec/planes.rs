@@ -12,7 +12,7 @@ use std::cell::RefCell;
 use bytes::{Buf, BufMut};
 use tessera_chunking::MAX_CHUNK_BYTES;
 
-use super::{is_worthwhile, tree};
+use super::{is_worthwhile, transpose, tree};
 
 const RAW: u8 = 0;
 const TREE: u8 = 2;
@@ -36,7 +36,7 @@ pub(super) fn encode(plain: &[u8], layout: Layout, stored: &mut Vec<u8>) {
     stored.put_u8(layout.width as u8);
     PLANES.with_borrow_mut(|planes| {
         let planes = &mut planes[..numbers.len()];
-        split(numbers, layout.width, planes);
+        transpose::split(numbers, layout.width, planes);
         for (plane, coded) in planes.chunks_exact(count).zip(layout.coded) {
             encode_plane(plane, coded, stored);
         }
@@ -73,7 +73,7 @@ pub(super) fn decode(mut stored: &[u8], plain: &mut [u8]) -> Option<()> {
         for (plane, room) in planes.iter_mut().zip(room.chunks_exact_mut(count)).take(width) {
             *plane = decode_plane(&mut stored, room)?;
         }
-        join(&planes[..width], numbers);
+        transpose::join(&planes[..width], numbers);
         (stored.len() == rest.len()).then(|| rest.copy_from_slice(stored))
     })
 }
@@ -90,42 +90,5 @@ pub(super) fn decode_plane<'a, 'b: 'a>(
         RAW if length == room.len() => Some(body),
         TREE => tree::decode(body, room).map(|()| &*room),
         _ => None,
-    }
-}
-
-// The compiler vectorises these loops, provided that each width is spelt out.
-
-fn split(numbers: &[u8], width: usize, planes: &mut [u8]) {
-    for (byte, plane) in planes.chunks_exact_mut(numbers.len() / width).enumerate() {
-        match width {
-            1 => plane.copy_from_slice(numbers),
-            2 => plane.iter_mut().zip(numbers.as_chunks().0).for_each(|(output, number)| {
-                *output = (u16::from_le_bytes(*number) >> (8 * byte)) as u8;
-            }),
-            _ => plane.iter_mut().zip(numbers.as_chunks().0).for_each(|(output, number)| {
-                *output = (u32::from_le_bytes(*number) >> (8 * byte)) as u8;
-            }),
-        }
-    }
-}
-
-fn join(planes: &[&[u8]], numbers: &mut [u8]) {
-    match *planes {
-        [only] => numbers.copy_from_slice(only),
-        [first, second] => {
-            for (number, (a, b)) in
-                numbers.as_chunks_mut().0.iter_mut().zip(first.iter().zip(second))
-            {
-                *number = (u16::from(*a) | u16::from(*b) << 8).to_le_bytes();
-            }
-        }
-        [first, second, third, fourth] => {
-            let bytes = first.iter().zip(second).zip(third.iter().zip(fourth));
-            for (number, ((a, b), (c, d))) in numbers.as_chunks_mut().0.iter_mut().zip(bytes) {
-                let [a, b, c, d] = [a, b, c, d].map(|byte| u32::from(*byte));
-                *number = (a | b << 8 | c << 16 | d << 24).to_le_bytes();
-            }
-        }
-        _ => unreachable!("a number has one, two or four bytes"),
     }
 }
