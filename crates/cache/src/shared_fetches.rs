@@ -1,11 +1,11 @@
 //! Fetches under way, so that bytes are fetched once however many want them.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tessera_runtime::phase::{Phase, timed};
 use tokio::sync::SetOnce;

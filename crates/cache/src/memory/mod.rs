@@ -9,7 +9,7 @@ mod shard;
 #[cfg(test)]
 mod tests;
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::hash::{BuildHasher, Hash};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -77,7 +77,7 @@ impl<K: Copy + Ord + Hash> MemoryCache<K> {
 
     /// The hash has no random seed, so that a simulation repeats.
     fn shard(&self, key: &K) -> MutexGuard<'_, Shard<K>> {
-        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(key);
+        let hash = foldhash::quality::FixedState::default().hash_one(key);
         self.shards[hash as usize % self.shards.len()].lock()
     }
 }

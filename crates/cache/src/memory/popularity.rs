@@ -1,7 +1,8 @@
 //! How much a key has lately been wanted.
 
-use std::collections::HashMap;
 use std::hash::Hash;
+
+use foldhash::HashMap;
 
 /// A sum of requests, in which each counts half as much as one that comes a half-life later.
 ///
@@ -55,7 +56,7 @@ pub(super) struct History<K> {
 
 impl<K: Eq + Hash> History<K> {
     pub(super) fn new(length: usize) -> Self {
-        Self { length, new: HashMap::new(), old: HashMap::new() }
+        Self { length, new: HashMap::default(), old: HashMap::default() }
     }
 
     pub(super) fn take(&mut self, key: &K) -> Popularity {

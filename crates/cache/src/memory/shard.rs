@@ -8,11 +8,12 @@
 //! Invariant: every entry is in exactly one of the three queues.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::hash::Hash;
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use tokio::time::Instant;
 
 use super::popularity::{History, Popularity, Score};
@@ -67,7 +68,7 @@ impl<K: Copy + Ord + Hash> Shard<K> {
     pub(super) fn new(capacity_bytes: u64) -> Self {
         Self {
             capacity_bytes,
-            entries: HashMap::new(),
+            entries: HashMap::default(),
             history: History::new((capacity_bytes / BYTES_PER_REMEMBERED_KEY) as usize),
             unread: BTreeMap::new(),
             recent: VecDeque::new(),

@@ -1,3 +1,4 @@
+use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::time::Duration;
 
