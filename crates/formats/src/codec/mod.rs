@@ -9,12 +9,19 @@ mod transpose;
 mod tree;
 mod zstd;
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
 use tessera_chunking::MAX_CHUNK_BYTES;
 use tessera_runtime::Buffer;
 
 pub use self::delta::{Alignment, Width, decode_delta, encode_delta};
 use self::sample::Shape;
+
+thread_local! {
+    /// Where a chunk is coded before its length is known. It stays in the core's cache.
+    static CODED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 /// How a chunk is stored. The numbers are part of the pack format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,21 +63,24 @@ pub fn checksum(bytes: &[u8]) -> u32 {
 /// Encodes a chunk of between one and [`MAX_CHUNK_BYTES`] bytes.
 pub fn encode(plain: &[u8]) -> Encoded {
     assert!((1..=MAX_CHUNK_BYTES).contains(&plain.len()), "a chunk of {} bytes", plain.len());
-    let mut stored = Vec::new();
+    CODED.with_borrow_mut(|stored| encode_through(plain, stored))
+}
+
+fn encode_through(plain: &[u8], stored: &mut Vec<u8>) -> Encoded {
+    stored.clear();
     let codec = match Shape::of(plain) {
         Shape::Noise => Codec::Raw,
         Shape::Repetitive => {
-            zstd::compress(plain, &mut stored);
+            zstd::compress(plain, stored);
             Codec::Zstd
         }
         Shape::Numbers(layout) => {
-            planes::encode(plain, layout, &mut stored);
+            planes::encode(plain, layout, stored);
             Codec::Planes
         }
     };
     let (codec, bytes) = if codec != Codec::Raw && is_worthwhile(stored.len(), plain.len()) {
-        // Shrinking in place would give no memory back, and a pack holds its chunks for long.
-        (codec, Buffer::copy_of(&stored))
+        (codec, Buffer::copy_of(stored))
     } else {
         (Codec::Raw, Buffer::copy_of(plain))
     };
