@@ -92,9 +92,8 @@ impl Catalog {
         reference: Option<&RefName>,
         edit: &Edit,
     ) -> Result<()> {
-        for (path, file) in edit.puts("") {
-            let added = LastAdded { path: path.into(), commit, reference: reference.cloned() };
-            batch.put(&LastAdded::key(repository, &file.sha256), &added);
+        for (key, added) in index_entries(repository, commit, reference, edit) {
+            batch.put(&key, &added);
             if is_half_full(batch) {
                 let full = std::mem::replace(batch, Transaction::new(repository.partition()));
                 self.commit_while_alive(repository, full).await?;
@@ -317,4 +316,17 @@ impl Search<'_> {
         }
         Ok(())
     }
+}
+
+/// What the index gains by a commit.
+pub(crate) fn index_entries<'a>(
+    repository: RepositoryId,
+    commit: CommitId,
+    reference: Option<&'a RefName>,
+    edit: &'a Edit,
+) -> impl Iterator<Item = (Key<LastAdded>, LastAdded)> + 'a {
+    edit.puts("").map(move |(path, file)| {
+        let added = LastAdded { path: path.into(), commit, reference: reference.cloned() };
+        (LastAdded::key(repository, &file.sha256), added)
+    })
 }

@@ -291,6 +291,6 @@ impl Objects<'_> {
     /// Gives an inline file from another server its root, unless it has been purged.
     pub async fn import_inline(&self, content: Bytes) -> Result<File, tessera_store::Error> {
         let file = File::inline(&content);
-        self.store.import_inline(self.repository, vec![content]).await.map(|()| file)
+        self.store.import_inline(self.repository, vec![(file.sha256, content)]).await.map(|()| file)
     }
 }

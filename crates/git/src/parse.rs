@@ -6,6 +6,7 @@ use gix_object::TreeRef;
 use gix_object::bstr::ByteSlice;
 use gix_object::tree::EntryRef;
 use tessera_catalog::{BlobId, File, GitId, GitKind};
+use tessera_chunking::Sha256;
 
 use crate::{Error, Result};
 
@@ -79,5 +80,6 @@ pub(crate) fn file_of(id: GitId, content: &[u8]) -> File {
         let (sha256, size) = (value("oid sha256:")?.parse().ok()?, value("size ")?.parse().ok()?);
         Some(File { sha256, size, blob: BlobId(id.0), lfs: true })
     };
-    pointed().unwrap_or_else(|| File::inline(content))
+    let (size, blob) = (content.len() as u64, BlobId(id.0));
+    pointed().unwrap_or_else(|| File { sha256: Sha256::of(content), size, blob, lfs: false })
 }

@@ -8,12 +8,13 @@
 //! | `pieces.rs`, `reader.rs` | How long objects are stored, and how many objects are read |
 //! | `draft.rs`, `folders.rs`, `attributes.rs`, `recent.rs` | The objects of a commit by the API |
 //! | `twins.rs` | Those of a commit whose id is not git's |
-//! | `pushed_commits.rs`, `refs.rs` | What a push stores, and refs as git sees and moves them |
+//! | `pushed_commits.rs`, `any_order.rs`, `refs.rs` | What a push stores, and refs as git sees and moves them |
 //! | `copy.rs`, `check.rs` | The table as a whole |
 //!
 //! Invariant (kept): an object is stored after its pieces, and after every object that it names, a
 //! submodule's commit aside. So a commit that is here has its whole history here.
 
+mod any_order;
 mod attributes;
 mod check;
 mod copy;
@@ -26,7 +27,7 @@ pub(crate) mod recent;
 mod refs;
 mod twins;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,8 @@ use crate::{Catalog, File, GitId, Result};
 
 /// How many records are held in memory only to see that they are there.
 const READ_AT_ONCE: usize = 1000;
+/// So many of the largest records fit beside what a writer has yet to store.
+const FEW_RECORDS: usize = 64;
 
 /// The kinds of git's objects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +93,20 @@ impl reader::Holdable for Stored {
 }
 
 impl Stored {
+    fn of(object: GitObject) -> (Self, Vec<(PieceId, Piece)>) {
+        match object {
+            GitObject::File(file) => (Self::File(file), Vec::new()),
+            GitObject::Exact(kind, bytes) => {
+                let (cut, pieces) = Cut::of(kind, bytes);
+                (Self::Exact(kind, cut), pieces)
+            }
+            GitObject::Amended(amended, rules) => {
+                let (cut, pieces) = Cut::of(GitKind::Blob, rules);
+                (Self::Amended(amended, cut), pieces)
+            }
+        }
+    }
+
     fn key(repository: RepositoryId, id: GitId) -> Key<Self> {
         repository.key().with(id.0)
     }
@@ -107,19 +124,11 @@ pub struct GitWriter<'a> {
 impl GitWriter<'_> {
     /// Adds an object. The caller has checked its id, and has added or seen all that it names.
     pub async fn put(&mut self, id: GitId, object: GitObject) -> Result<()> {
-        let stored = match object {
-            GitObject::File(file) => Stored::File(file),
-            GitObject::Exact(kind, bytes) => {
-                let (cut, pieces) = Cut::of(kind, bytes);
-                self.put_pieces(pieces).await?;
-                Stored::Exact(kind, cut)
-            }
-            GitObject::Amended(amended, rules) => {
-                let (cut, pieces) = Cut::of(GitKind::Blob, rules);
-                self.put_pieces(pieces).await?;
-                Stored::Amended(amended, cut)
-            }
-        };
+        let (stored, pieces) = Stored::of(object);
+        for (key, piece) in self.lacking_pieces(pieces).await? {
+            self.batch.put(&key, &piece);
+            self.make_room().await?;
+        }
         self.batch.put(&Stored::key(self.repository, id), &stored);
         self.make_room().await
     }
@@ -129,20 +138,39 @@ impl GitWriter<'_> {
         self.catalog.flush_if(!self.batch.is_empty(), self.repository, &mut self.batch).await
     }
 
+    /// Stores objects of which none names another, after all that have been added. It is faster for many.
+    pub async fn put_unrelated(&mut self, objects: Vec<(GitId, GitObject)>) -> Result<()> {
+        let (mut records, mut pieces) = (BTreeMap::new(), Vec::new());
+        for (id, object) in objects {
+            let (stored, more) = Stored::of(object);
+            records.insert(Stored::key(self.repository, id), stored);
+            pieces.extend(more);
+        }
+        let pieces = self.lacking_pieces(pieces).await?;
+        if records.len() + pieces.len() <= FEW_RECORDS {
+            pieces.iter().for_each(|(key, piece)| self.batch.put(key, piece));
+            records.iter().for_each(|(key, stored)| self.batch.put(key, stored));
+            return self.make_room().await;
+        }
+        self.flush().await?;
+        self.catalog.put_in_any_order(self.repository, pieces).await?;
+        self.catalog.put_in_any_order(self.repository, records).await
+    }
+
     /// Most pieces of a large tree are those of its last version, and a read is cheaper than a write.
-    async fn put_pieces(&mut self, mut pieces: Vec<(PieceId, Piece)>) -> Result<()> {
+    async fn lacking_pieces(
+        &mut self,
+        mut pieces: Vec<(PieceId, Piece)>,
+    ) -> Result<BTreeMap<Key<Piece>, Piece>> {
         pieces.retain(|(id, _)| self.known_pieces.insert(*id));
+        let mut lacking = BTreeMap::new();
         for some in pieces.chunks(READ_AT_ONCE) {
             let keys = Vec::from_iter(some.iter().map(|(id, _)| Piece::key(self.repository, id)));
             let found = self.catalog.metadata.get_many(&keys).await?;
-            for ((key, (_, piece)), found) in keys.iter().zip(some).zip(found) {
-                if found.is_none() {
-                    self.batch.put(key, piece);
-                    self.make_room().await?;
-                }
-            }
+            let new = keys.into_iter().zip(some).zip(found).filter(|it| it.1.is_none());
+            lacking.extend(new.map(|((key, (_, piece)), _)| (key, piece.clone())));
         }
-        Ok(())
+        Ok(lacking)
     }
 
     async fn make_room(&mut self) -> Result<()> {

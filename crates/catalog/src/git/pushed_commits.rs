@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use tessera_metadata::Transaction;
 use tessera_store::RepositoryId;
 
-use crate::tree::is_half_full;
+use crate::paths::index_entries;
+use crate::tree::{Node, is_half_full};
 use crate::{BlobId, Catalog, Commit, CommitId, Edit, PointerLength, Result, TreeId};
 
-const COMMITS_TOGETHER: usize = 64;
-const CHANGES_TOGETHER: usize = 5000;
+/// Of a few kilobytes each.
+const NODES_TOGETHER: usize = 2000;
 
 /// A commit from git.
 pub struct PushedCommit {
@@ -27,26 +28,18 @@ pub struct PushedCommit {
 
 #[tessera_runtime::boxed]
 impl Catalog {
-    /// Stores the lengths of some unusual `pointers`, and then `commits`, each of which comes after its parents.
-    /// Safe to repeat.
-    pub async fn store_pushed_commits(
+    /// Stores the trees of `commits`, each of which comes after its parents, and returns their ids. Safe to repeat.
+    pub async fn store_pushed_trees(
         &self,
         repository: RepositoryId,
-        pointers: &BTreeMap<BlobId, u64>,
-        mut commits: &[PushedCommit],
-    ) -> Result<()> {
-        let mut batch = Transaction::new(repository.partition());
-        for (pointer, length) in pointers {
-            batch.put(&PointerLength::key(repository, *pointer), &PointerLength(*length));
-            self.flush_if(is_half_full(&batch), repository, &mut batch).await?;
-        }
-        self.flush_if(!batch.is_empty(), repository, &mut batch).await?;
-        let mut trees = BTreeMap::new();
-        while !commits.is_empty() {
-            let (mut tree, mut changes, mut count) =
-                (self.tree(repository, TreeId::default()), 0, 0);
-            while count < commits.len().min(COMMITS_TOGETHER) && changes < CHANGES_TOGETHER {
-                let PushedCommit { id, base, edit, .. } = &commits[count];
+        commits: &[PushedCommit],
+    ) -> Result<BTreeMap<CommitId, TreeId>> {
+        let (mut trees, mut left) = (BTreeMap::new(), commits.iter());
+        while left.len() > 0 {
+            let (mut tree, mut index) = (self.tree(repository, TreeId::default()), BTreeMap::new());
+            while tree.drafts.len() < NODES_TOGETHER
+                && let Some(PushedCommit { id, base, edit, .. }) = left.next()
+            {
                 tree.turn_to(match base {
                     Some(base) if trees.contains_key(base) => trees[base],
                     Some(base) => self.stored_commit(repository, *base).await?.tree,
@@ -54,18 +47,33 @@ impl Catalog {
                 });
                 tree.apply(edit).await?;
                 trees.insert(*id, tree.id());
-                (changes, count) = (changes + edit.changes().count(), count + 1);
+                index.extend(index_entries(repository, *id, None, edit));
+                tokio::task::coop::consume_budget().await;
             }
-            batch = tree.save().await?;
-            for PushedCommit { id, commit, edit, .. } in
-                commits.split_off(..count).expect("there are so many")
-            {
-                self.index_paths(&mut batch, repository, *id, None, edit).await?;
-                Commit { tree: trees[id], ..commit.clone() }.put(&mut batch, repository, *id);
-                self.flush_if(is_half_full(&batch), repository, &mut batch).await?;
-            }
-            self.flush_if(!batch.is_empty(), repository, &mut batch).await?;
+            let nodes = tree.drafts.iter().map(|(id, node)| (Node::key(repository, *id), &**node));
+            let nodes = self.put_in_any_order(repository, nodes.collect());
+            tokio::try_join!(biased; nodes, self.put_in_any_order(repository, index))?;
+            tree.drafts.into_iter().for_each(|(id, node)| self.memory.nodes.insert(id, node));
         }
-        Ok(())
+        Ok(trees)
+    }
+
+    /// Stores the lengths of some unusual `pointers`, and then `commits` with those `trees`. Safe to repeat.
+    pub async fn store_pushed_commits(
+        &self,
+        repository: RepositoryId,
+        pointers: &BTreeMap<BlobId, u64>,
+        (commits, trees): (&[PushedCommit], &BTreeMap<CommitId, TreeId>),
+    ) -> Result<()> {
+        let mut batch = Transaction::new(repository.partition());
+        for (pointer, length) in pointers {
+            batch.put(&PointerLength::key(repository, *pointer), &PointerLength(*length));
+            self.flush_if(is_half_full(&batch), repository, &mut batch).await?;
+        }
+        for PushedCommit { id, commit, .. } in commits {
+            Commit { tree: trees[id], ..commit.clone() }.put(&mut batch, repository, *id);
+            self.flush_if(is_half_full(&batch), repository, &mut batch).await?;
+        }
+        self.flush_if(!batch.is_empty(), repository, &mut batch).await
     }
 }

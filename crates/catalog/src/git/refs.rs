@@ -5,9 +5,9 @@
 //! Invariant (saved): it does so only if every file that it brings had a root, and nothing has been purged
 //! since. The same transaction makes every purge that is under way search again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{FormatLevel, MAX_BYTES, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::{charge, fault};
@@ -23,6 +23,7 @@ use crate::{
 };
 
 const TAGS_AT_ONCE: usize = 100;
+pub(super) const READS_AT_ONCE: usize = 8;
 const FILES_AT_ONCE: usize = 1000;
 /// A pushed commit that is older says nothing of how long its branch had its parent's files.
 const RECENT_SECONDS: u64 = 3600;
@@ -111,12 +112,15 @@ impl Catalog {
             .partition(|it| matches!(it.name, RefName::Tag(_)));
         let mut imported = BTreeMap::new();
         // A tag is read again with its object, or it could be shown as it never was.
-        for some in tags.chunks(TAGS_AT_ONCE) {
+        let reads = tags.chunks(TAGS_AT_ONCE).map(|some| async move {
             let keys = some.iter().map(|GitRef { name, .. }| {
                 let object = repository.key::<GitTag>().with(name.short());
                 (name.key(repository), tag_message::key(repository, name.short()), object)
             });
-            let found = self.metadata.get_together(Vec::from_iter(keys)).await?;
+            self.metadata.get_together(Vec::from_iter(keys)).await.map(|found| (some, found))
+        });
+        let mut reads = stream::iter(Vec::from_iter(reads)).buffered(READS_AT_ONCE).boxed();
+        while let Some((some, found)) = reads.try_next().await? {
             for (listed, (now, message, theirs)) in some.iter().zip(found) {
                 let Some((head, version)) = now.and_then(|it| Some((it.value.0?, it.version)))
                 else {
@@ -261,6 +265,12 @@ impl Catalog {
                 _ => false,
             });
         }
+        let mut seen = BTreeSet::new();
+        let files = moves
+            .iter()
+            .flat_map(|it| &it.files)
+            .filter(|it| seen.insert((it.1.sha256, it.1.size)));
+        let files = Vec::from_iter(files.cloned());
         'attempts: for _ in 0..MAX_ATTEMPTS {
             let of_refs = Vec::from_iter(moves.iter().map(|it| (it.name.key(id), claim_key(it))));
             let shared = (id.key::<Retired>(), &conventions_key, &prunes_key, &dropped_key);
@@ -288,7 +298,6 @@ impl Catalog {
                     }
                     transaction.require(&key, None);
                 }
-                self.require_stored(id, &it.files).await?;
                 if let (RefName::Tag(_), Some(to), Some(_)) = (&it.name, it.to, &prunes) {
                     self.require_unpruned(id, to.tree).await?;
                 }
@@ -298,6 +307,7 @@ impl Catalog {
                     self.add_guide(&mut transaction, repository, &it.name, to).await?;
                 }
             }
+            self.require_stored(id, &files).await?;
             self.store.require_alive(&mut transaction, id);
             transaction.require(&conventions_key, conventions.map(|seen| seen.version));
             transaction.require(&prunes_key, prunes.map(|seen| seen.version));

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::charge;
@@ -12,6 +13,7 @@ use tessera_store::{RepositoryId, Unrooted};
 use super::Stored;
 use super::draft::InGit;
 use super::recent::Tip;
+use super::refs::READS_AT_ONCE;
 use crate::{
     Catalog, Commit, CommitId, Edit, Error, GitId, GitRef, RefName, Result, TagObject, TreeId,
 };
@@ -41,18 +43,22 @@ impl Catalog {
         repository: RepositoryId,
         commits: &[CommitId],
     ) -> Result<Vec<Option<GitId>>> {
-        let mut ids = Vec::with_capacity(commits.len());
-        for some in commits.chunks(READ_AT_ONCE) {
+        let distinct = Vec::from_iter(BTreeSet::from_iter(commits.iter().copied()));
+        let reads = distinct.chunks(READ_AT_ONCE).map(|some| async move {
             let keys = some
                 .iter()
                 .map(|&id| (GitTwin::key(repository, id), Stored::key(repository, id.into())));
             let found = some.iter().zip(self.metadata.get_together(Vec::from_iter(keys)).await?);
-            ids.extend(
-                found
-                    .map(|(&id, (twin, own))| twin.map(|it| it.value.0).or(own.map(|_| id.into()))),
-            );
-        }
-        Ok(ids)
+            let ids = found
+                .map(|(&id, (twin, own))| twin.map(|it| it.value.0).or(own.map(|_| id.into())));
+            Result::<_>::Ok(Vec::from_iter(ids))
+        });
+        let ids = stream::iter(Vec::from_iter(reads))
+            .buffered(READS_AT_ONCE)
+            .boxed()
+            .try_concat()
+            .await?;
+        Ok(commits.iter().map(|id| ids[distinct.partition_point(|it| it < id)]).collect())
     }
 
     /// The catalog's commit for each of git's.

@@ -29,6 +29,9 @@ const LONGEST_CHAIN: usize = 50;
 /// A delta of less saves nothing.
 const SHORTEST_DELTA_BYTES: usize = 64;
 
+/// Objects, each with whether it is sent.
+type Window = Vec<(Item, bool, GitKind, Bytes)>;
+
 /// A pack that is being sent.
 pub struct Sender {
     catalog: Catalog,
@@ -38,6 +41,8 @@ pub struct Sender {
     selection: Selection,
     /// What is left, each with whether it is sent. The others are bases that the client has.
     left: VecDeque<(Item, bool)>,
+    /// What has been read while the last was encoded.
+    window: Option<Window>,
     has_bands: bool,
     charged_bytes: u64,
     /// `None` once the pack has ended.
@@ -95,6 +100,7 @@ impl Sender {
             reader,
             selection,
             left,
+            window: None,
             has_bands: request.protocol == Protocol::Two || request.has("side-band-64k"),
             charged_bytes: 0,
             encoder: Some(encoder),
@@ -109,8 +115,11 @@ impl Sender {
     /// The next bytes of the reply. `None` after the last, or after an error.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
         let Some(mut encoder) = self.encoder.take() else { return Ok(None) };
-        let (window, has_bands) = (self.read_window().await?, self.has_bands);
-        let is_last = self.left.is_empty();
+        let window = match self.window.take() {
+            Some(window) => window,
+            None => self.read_window().await?,
+        };
+        let (is_last, has_bands) = (self.left.is_empty(), self.has_bands);
         let encode = move || {
             let mut out = encoder.encode(window);
             if is_last {
@@ -122,12 +131,14 @@ impl Sender {
             }
             (encoder, out)
         };
-        let (encoder, out) = background(encode).await;
+        let read = async { if is_last { Ok(None) } else { self.read_window().await.map(Some) } };
+        let ((encoder, out), window) = tokio::join!(biased; background(encode), read);
+        self.window = window?;
         self.encoder = (!is_last).then_some(encoder);
         Ok(Some(out.into()))
     }
 
-    async fn read_window(&mut self) -> Result<Vec<(Item, bool, GitKind, Bytes)>> {
+    async fn read_window(&mut self) -> Result<Window> {
         let ids = Vec::from_iter(self.left.iter().take(WINDOW_OBJECTS).map(|it| it.0.id));
         self.reader.prepare(&ids).await?;
         let (mut stored, mut bytes) = (Vec::new(), 0);
@@ -139,8 +150,8 @@ impl Sender {
                 break;
             }
         }
-        // They are held as they are, packed, in bands, and as the next window's base.
-        charge(4 * bytes.saturating_sub(self.charged_bytes) as usize).await;
+        // They are held as they are, packed, in bands, as the next window's base, and beside that window.
+        charge(5 * bytes.saturating_sub(self.charged_bytes) as usize).await;
         self.charged_bytes = self.charged_bytes.max(bytes);
         let objects =
             Objects { catalog: &self.catalog, store: &self.store, repository: self.repository };
@@ -162,7 +173,7 @@ impl Sender {
 }
 
 impl Encoder {
-    fn encode(&mut self, window: Vec<(Item, bool, GitKind, Bytes)>) -> Vec<u8> {
+    fn encode(&mut self, window: Window) -> Vec<u8> {
         let mut out = std::mem::take(&mut self.header);
         let mut deflate = ZlibEncoder::new(Vec::new(), Compression::new(3));
         for (item, is_sent, kind, bytes) in window {

@@ -7,16 +7,16 @@ mod changes;
 mod commands;
 mod commits;
 mod order;
+mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tessera_catalog::{
-    BlobId, Error as CatalogError, File, GitId, GitKind, GitObject, GitReader, GitRef, GitRefMove,
+    BlobId, Error as CatalogError, File, GitId, GitKind, GitReader, GitRef, GitRefMove,
     PushedCommit, RefName, TreeId,
 };
 use tessera_chunking::Sha256;
-use tessera_runtime::charge;
 
 pub use self::changes::MAX_INLINE_BYTES;
 pub use self::commands::{Commands, Update};
@@ -25,7 +25,6 @@ use crate::advertise::folders_of;
 use crate::{Error, Objects, Pack, Refs, Result};
 
 const FILES_AT_ONCE: usize = 1000;
-const WRITE_BYTES: u64 = 8 << 20;
 
 /// An update that its ref allows.
 #[derive(Clone)]
@@ -150,26 +149,12 @@ impl<'a> Push<'a> {
             .collect()
     }
 
-    /// Stores all but the refs. Safe to repeat.
-    pub async fn store(&mut self) -> Result<()> {
-        let Objects { catalog, repository, .. } = self.objects;
-        self.store_inline_files().await?;
-        let mut writer = catalog.git_writer(repository).await?;
-        for &(id, kind) in &self.new {
-            let object = match self.blobs.get(&id) {
-                Some(file) if !file.has_unusual_pointer() => GitObject::File(*file),
-                _ => GitObject::Exact(kind, self.pack.get(id, kind)?),
-            };
-            writer.put(id, object).await?;
-        }
-        writer.flush().await?;
-        Ok(catalog.store_pushed_commits(repository, &self.pointers, &self.commits).await?)
-    }
-
     /// What is left to do once it is stored, for each update in turn.
     pub async fn moves(&self, refs: &Refs) -> Result<Vec<GitRefMove>> {
         let Objects { catalog, repository, .. } = self.objects;
-        let (mut moves, mut sent_from) = (Vec::new(), 0);
+        let tips = Vec::from_iter(self.updates.iter().filter_map(|it| Some(it.1.as_ref()?.commit)));
+        let mut records = catalog.commits_of_git(repository, &tips).await?.into_iter();
+        let (mut moves, mut sent_from, mut starts) = (Vec::new(), 0, BTreeMap::new());
         for (Allowed { name, from, .. }, target) in &self.updates {
             let mut it = GitRefMove {
                 name: name.clone(),
@@ -179,11 +164,11 @@ impl<'a> Push<'a> {
                 files: Vec::new(),
             };
             if let Some(Target { commit, tag, files }) = target {
-                let (id, record) = self.stored(*commit).await?;
+                let (id, record) = records.next().flatten().ok_or(Error::Missing(*commit))?;
                 // The pack may only repeat what a refused push has stored, so the head's files are checked too.
                 let before = match from {
                     Some(from) => from.head.tree,
-                    None => self.tree_before(*commit, refs).await?,
+                    None => self.tree_before(*commit, refs, &mut starts).await?,
                 };
                 it.files = catalog.gained_files(repository, before, record.tree).await?;
                 it.files.extend_from_slice(&self.files[sent_from..*files]);
@@ -195,40 +180,28 @@ impl<'a> Push<'a> {
     }
 
     /// The files that a new ref at `commit` starts from: those of the last commit that the client did not send.
-    async fn tree_before(&self, mut commit: GitId, refs: &Refs) -> Result<TreeId> {
-        while self.pack.has(commit, GitKind::Commit) {
-            match self.nodes.get(&commit).and_then(|it| it.ancestry.parents.first()) {
-                Some(parent) => commit = *parent,
-                None => return Ok(refs.head().map(|it| it.head.tree).unwrap_or_default()),
+    /// `known` has the answer for the commits that earlier calls have passed.
+    async fn tree_before(
+        &self,
+        tip: GitId,
+        refs: &Refs,
+        known: &mut BTreeMap<GitId, TreeId>,
+    ) -> Result<TreeId> {
+        let (mut passed, mut next) = (Vec::new(), Some(tip));
+        let tree = loop {
+            let Some(commit) = next else {
+                break refs.head().map(|it| it.head.tree).unwrap_or_default();
+            };
+            if let Some(tree) = known.get(&commit) {
+                break *tree;
             }
-        }
-        Ok(self.stored(commit).await?.1.tree)
-    }
-
-    async fn store_inline_files(&mut self) -> Result<()> {
-        let (objects, mut charged_bytes) = (self.objects, 0);
-        // A fetch reads the versions of a path one after another.
-        let mut inline = Vec::from_iter(self.files.iter().filter(|it| !it.1.lfs));
-        inline.sort_by_key(|it| &it.0);
-        let inline = Vec::from_iter(inline.into_iter().map(|it| it.1));
-        for some in inline.chunks(FILES_AT_ONCE) {
-            let hashes = Vec::from_iter(some.iter().map(|it| it.sha256));
-            let roots = objects.store.roots(objects.repository, &hashes).await?;
-            let lacking =
-                some.iter().zip(roots).filter_map(|(file, root)| root.is_none().then_some(*file));
-            let mut lacking = Vec::from_iter(lacking).into_iter().peekable();
-            while lacking.peek().is_some() {
-                let (mut contents, mut bytes) = (Vec::new(), 0);
-                while let Some(file) = lacking.next_if(|_| bytes < WRITE_BYTES) {
-                    bytes += file.size;
-                    charge(bytes.saturating_sub(charged_bytes) as usize).await;
-                    charged_bytes = charged_bytes.max(bytes);
-                    contents.push(self.bytes(GitId(file.blob.0), GitKind::Blob).await?);
-                }
-                objects.store.import_inline(objects.repository, contents).await?;
+            passed.push(commit);
+            if !self.pack.has(commit, GitKind::Commit) {
+                break self.stored(commit).await?.1.tree;
             }
-        }
-        // An attempt that failed may have made the roots that this one has found.
-        Ok(objects.store.exclude_clones().await?)
+            next = self.nodes.get(&commit).and_then(|it| it.ancestry.parents.first().copied());
+        };
+        known.extend(passed.into_iter().map(|commit| (commit, tree)));
+        Ok(tree)
     }
 }

@@ -31,22 +31,28 @@ const WRITES_AT_ONCE: usize = 32;
 impl Store {
     /// Gives a root to each of these inline files that has not been purged. It takes no room in a quota.
     /// Neighbours in the list are cheapest to [read together](Self::read_together). Safe to repeat.
-    pub async fn import_inline(&self, repository: RepositoryId, files: Vec<Bytes>) -> Result<()> {
+    pub async fn import_inline(
+        &self,
+        repository: RepositoryId,
+        files: Vec<(Sha256, Bytes)>,
+    ) -> Result<()> {
         let (mut small, mut alone): (Vec<_>, Vec<_>) =
-            files.into_iter().partition(|it| it.len() <= SMALL_BYTES);
+            files.into_iter().partition(|it| it.1.len() <= SMALL_BYTES);
         while small.len() > 1 {
             let mut bytes = 0;
-            let fits = |it: &&Bytes| {
-                bytes += it.len();
+            let fits = |it: &&(_, Bytes)| {
+                bytes += it.1.len();
                 bytes <= PACK_BYTES
             };
             let count = small.iter().take(FILES_IN_A_PACK).take_while(fits).count();
-            alone.extend(self.import_small(repository, small.drain(..count).collect()).await?);
+            alone.extend(
+                self.import_small(repository, small.drain(..count).map(|it| it.1).collect())
+                    .await?,
+            );
         }
-        let write = |content: Bytes| async move {
+        let write = |(sha256, content): (Sha256, Bytes)| async move {
             let options = WriteOptions { like: Vec::new(), origin: Origin::Import, inline: true };
-            let claim =
-                DeclaredFile { size: content.len() as u64, sha256: Some(Sha256::of(&content)) };
+            let claim = DeclaredFile { size: content.len() as u64, sha256: Some(sha256) };
             let body = stream::iter([Ok::<_, Infallible>(content)]);
             match self.write(repository, claim, options, body).await {
                 Ok(_) | Err(Error::Purged { .. }) => Ok(()),
@@ -62,7 +68,7 @@ impl Store {
         &self,
         repository: RepositoryId,
         files: Vec<Bytes>,
-    ) -> Result<Vec<Bytes>> {
+    ) -> Result<Vec<(Sha256, Bytes)>> {
         let (all, files) = background(move || pack(files)).await?;
         let pack = all.last_pack.as_ref().map(|it| it.hash);
         let secured = self.new_upload(repository).secure(all).await?;
@@ -80,7 +86,7 @@ impl Store {
         repository: RepositoryId,
         secured: &Secured,
         files: &[SmallFile],
-    ) -> Result<Vec<Bytes>> {
+    ) -> Result<Vec<(Sha256, Bytes)>> {
         let mut transaction = Transaction::new(repository.partition());
         self.require_alive(&mut transaction, repository);
         secured.require_pins_in(&mut transaction);
@@ -98,7 +104,7 @@ impl Store {
             }
             Err(error) if error.kind() != ErrorKind::OutcomeUnknown => Err(error),
             // A file's own write leaves alone a root or a tombstone that it finds.
-            _ => Ok(files.iter().map(|it| it.content.clone()).collect()),
+            _ => Ok(files.iter().map(|it| (it.sha256, it.content.clone())).collect()),
         }
     }
 }
