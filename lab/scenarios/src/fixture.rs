@@ -38,6 +38,8 @@ pub const THIRD: &str = "020d30f";
 pub const FOURTH: &str = "0.2.0";
 /// The last release at format level 3.
 pub const FIFTH: &str = "f4b1c68";
+/// The last release at format level 4, and without git's objects.
+pub const SIXTH: &str = "0.3.0";
 
 /// A fresh copy of what one release stored, and its legacy hub, which is running.
 #[derive(Debug)]

@@ -81,7 +81,7 @@ impl Record for GitObject {
 #[tokio::test]
 async fn workers_fetch_the_git_objects_of_what_an_earlier_release_has_switched_or_parked()
 -> Result<()> {
-    let fixture = Fixture::unpack("0.2.0", &[]).await?;
+    let fixture = Fixture::unpack(fixture::SIXTH, &[]).await?;
     let node = fixture.node().start().await?;
     let (metadata, hub) = (metadata_of(&node)?, Client::new(&fixture.legacy.url).token("hf_ada"));
     for id in ["ada/switched", "ada/parked"] {
@@ -98,7 +98,7 @@ async fn workers_fetch_the_git_objects_of_what_an_earlier_release_has_switched_o
 
 #[tokio::test]
 async fn git_clones_and_pushes_to_what_an_earlier_release_has_committed() -> Result<()> {
-    let fixture = Fixture::unpack("0.2.0", &[]).await?;
+    let fixture = Fixture::unpack(fixture::SIXTH, &[]).await?;
     let node = fixture.node().start().await?;
     let theirs = Client::new(&fixture.legacy.url).token("hf_ada").model("ada/switched");
     let at_switch = theirs.info("main").await?["sha"].as_str().unwrap_or_default().to_owned();

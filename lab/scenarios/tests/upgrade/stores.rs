@@ -92,3 +92,4 @@ release!(second_release, fixture::SECOND);
 release!(third_release, fixture::THIRD);
 release!(fourth_release, fixture::FOURTH);
 release!(fifth_release, fixture::FIFTH);
+release!(sixth_release, fixture::SIXTH);
