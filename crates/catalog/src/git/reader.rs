@@ -3,7 +3,7 @@
 //! Each commit names the next, so a walk through history would wait for one call after another. Once a walk has
 //! proved long, each call therefore brings a page of the table too.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ pub(super) trait Holdable: Record + Clone + Send + Sync + 'static {
 pub(super) struct Held<R: Holdable> {
     metadata: Metadata,
     prefix: Key<R>,
-    records: BTreeMap<Box<[u8]>, R>,
+    records: HashMap<Box<[u8]>, R>,
     bytes: usize,
     charged_bytes: usize,
     calls: usize,
@@ -46,7 +46,7 @@ impl<R: Holdable> Held<R> {
         Self {
             metadata: metadata.clone(),
             prefix: repository.key(),
-            records: BTreeMap::new(),
+            records: HashMap::new(),
             bytes: 0,
             charged_bytes: 0,
             calls: 0,

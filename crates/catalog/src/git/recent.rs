@@ -206,7 +206,12 @@ impl Catalog {
         match self.store.read(&root, 0..root.size).try_collect::<BytesMut>().await {
             Err(error) if error.kind() == ErrorKind::Retry => Err(error.into()),
             // A damaged file must not keep its owner from committing another.
-            text => Ok(text.ok().map(BytesMut::freeze)),
+            Err(_) => Ok(None),
+            Ok(text) => {
+                let text = Recent { bytes: text.freeze(), has_pieces: false, source: Some(file) };
+                self.memory.git.objects.insert((repository, GitId(file.blob.0)), text.clone());
+                Ok(Some(text.bytes))
+            }
         }
     }
 }

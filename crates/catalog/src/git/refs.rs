@@ -78,6 +78,8 @@ pub struct GitRefMove {
     pub from: Option<GitRef>,
     /// `None` deletes it.
     pub to: Option<Head>,
+    /// Whether it takes commits from a branch.
+    pub is_forced: bool,
     /// The object and the message of an annotated tag.
     pub tag: Option<(GitId, String)>,
     /// The files that must have roots, with their paths.
@@ -256,15 +258,6 @@ impl Catalog {
         };
         let (conventions_key, prunes_key) = (id.key::<Conventions>(), id.key::<Prunes>());
         let dropped_key = id.key::<MayHaveDropped>();
-        let mut forced = Vec::new();
-        for it in moves {
-            forced.push(match (&it.name, &it.from, it.to) {
-                (RefName::Branch(_), Some(from), Some(to)) => {
-                    !self.reaches(id, to.commit, from.head.commit).await?
-                }
-                _ => false,
-            });
-        }
         let mut seen = BTreeSet::new();
         let files = moves
             .iter()
@@ -283,7 +276,7 @@ impl Catalog {
             let default =
                 conventions.as_ref().map_or_else(RefName::main, |it| it.value.default_branch());
             let mut transaction = Transaction::new(id.partition());
-            for ((it, &is_forced), (seen, claim)) in moves.iter().zip(&forced).zip(of_refs) {
+            for (it, (seen, claim)) in moves.iter().zip(of_refs) {
                 let live = seen.as_ref().filter(|it| it.value != Ref(None)).map(|it| it.version);
                 if live != it.from.as_ref().map(|from| from.version) {
                     return Err(Error::RefMoved(it.name.clone()));
@@ -302,7 +295,7 @@ impl Catalog {
                     self.require_unpruned(id, to.tree).await?;
                 }
                 transaction.require(&it.name.key(id), seen.map(|seen| seen.version));
-                it.put(&mut transaction, id, is_forced);
+                it.put(&mut transaction, id);
                 if let Some(to) = it.to {
                     self.add_guide(&mut transaction, repository, &it.name, to).await?;
                 }
@@ -327,7 +320,7 @@ impl Catalog {
 }
 
 impl GitRefMove {
-    fn put(&self, transaction: &mut Transaction, repository: RepositoryId, is_forced: bool) {
+    fn put(&self, transaction: &mut Transaction, repository: RepositoryId) {
         self.name.put(transaction, repository, self.to);
         let from = self.from.as_ref().map(|it| it.head);
         match (&self.name, self.to.or(from), &self.tag) {
@@ -347,10 +340,10 @@ impl GitRefMove {
             }
             _ => {
                 let is_dated = self.to.is_some_and(|to| to.date.age().as_secs() < RECENT_SECONDS);
-                if let Some(from) = from.filter(|_| is_forced || !is_dated) {
+                if let Some(from) = from.filter(|_| self.is_forced || !is_dated) {
                     DeletedHead::note(transaction, repository, from);
                 }
-                if is_forced {
+                if self.is_forced {
                     transaction.put(&repository.key(), &Rewritten);
                 }
             }

@@ -3,14 +3,15 @@
 //! Invariant (exact): an object is sent only if its bytes have its id. A file that is purged or blocked is
 //! never sent, nor is it the base of a delta.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::Write;
 
 use bytes::Bytes;
-use flate2::Compression;
-use flate2::write::ZlibEncoder;
 use gix_pack::data::entry::Header;
 use gix_pack::data::{Version, header};
+use gix_zlib::Compression;
+use gix_zlib::stream::deflate;
 use sha1::{Digest, Sha1};
 use tessera_catalog::{Catalog, GitKind, GitReader};
 use tessera_runtime::{background, charge};
@@ -174,10 +175,10 @@ impl Sender {
 
 impl Encoder {
     fn encode(&mut self, window: Window) -> Vec<u8> {
-        let mut out = std::mem::take(&mut self.header);
-        let mut deflate = ZlibEncoder::new(Vec::new(), Compression::new(3));
+        let out = RefCell::new(std::mem::take(&mut self.header));
+        let mut deflate = deflate::Write::new(Shared(&out), Compression::BEST_SPEED);
         for (item, is_sent, kind, bytes) in window {
-            let (offset, mut chain) = (self.offset + out.len() as u64, 0);
+            let (offset, mut chain) = (self.offset + out.borrow().len() as u64, 0);
             if is_sent {
                 let base = self.last.as_ref().filter(|base| {
                     (base.item.place, base.kind) == (item.place, kind)
@@ -199,16 +200,31 @@ impl Encoder {
                 };
                 chain = change.as_ref().map_or(0, |it| it.0.chain + 1);
                 let content = change.as_ref().map_or(&bytes[..], |it| &it.1);
-                let written = header.write_to(content.len() as u64, &mut out);
-                let packed = written
+                let written = header.write_to(content.len() as u64, &mut Shared(&out));
+                written
                     .and(deflate.write_all(content))
-                    .and_then(|()| deflate.reset(Vec::new()));
-                out.extend(packed.expect("memory takes every write"));
+                    .and(deflate.flush())
+                    .expect("memory takes every write");
+                deflate.reset();
             }
             self.last = Some(Base { item, kind, bytes, offset: is_sent.then_some(offset), chain });
         }
+        let out = out.take();
         self.checksum.update(&out);
         self.offset += out.len() as u64;
         out
+    }
+}
+
+/// Lets the compressor, which is dear to make, write between the entries' headers.
+struct Shared<'a>(&'a RefCell<Vec<u8>>);
+
+impl Write for Shared<'_> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.borrow_mut().write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
     }
 }

@@ -160,6 +160,7 @@ impl<'a> Push<'a> {
                 name: name.clone(),
                 from: from.clone(),
                 to: None,
+                is_forced: false,
                 tag: None,
                 files: Vec::new(),
             };
@@ -170,6 +171,9 @@ impl<'a> Push<'a> {
                     Some(from) => from.head.tree,
                     None => self.tree_before(*commit, refs, &mut starts).await?,
                 };
+                if let (RefName::Branch(_), Some(from)) = (name, from) {
+                    it.is_forced = !self.leads_to(*commit, from).await?;
+                }
                 it.files = catalog.gained_files(repository, before, record.tree).await?;
                 it.files.extend_from_slice(&self.files[sent_from..*files]);
                 (it.to, it.tag, sent_from) = (Some(record.head(id)), tag.clone(), *files);
@@ -177,6 +181,33 @@ impl<'a> Push<'a> {
             moves.push(it);
         }
         Ok(moves)
+    }
+
+    /// Whether the history of `tip` has the commit of a ref. It reads none of the commits that the push has met.
+    async fn leads_to(&self, tip: GitId, earlier: &GitRef) -> Result<bool> {
+        let Objects { catalog, repository, .. } = self.objects;
+        let height = match self.nodes.get(&earlier.commit) {
+            Some(node) => node.height,
+            None => self.stored(earlier.commit).await?.1.height,
+        };
+        let (mut next, mut seen, mut unmet) = (vec![tip], BTreeSet::from([tip]), Vec::new());
+        while let Some(id) = next.pop() {
+            match self.nodes.get(&id) {
+                _ if id == earlier.commit => return Ok(true),
+                Some(node) if node.height <= height => {}
+                Some(node) => {
+                    next.extend(node.ancestry.parents.iter().filter(|it| seen.insert(**it)))
+                }
+                None => unmet.push(id),
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        for id in unmet {
+            if catalog.reaches(repository, self.stored(id).await?.0, earlier.head.commit).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The files that a new ref at `commit` starts from: those of the last commit that the client did not send.

@@ -252,6 +252,32 @@ async fn no_branch_gets_a_large_file_that_is_absent_or_is_purged_meanwhile() -> 
 }
 
 #[tokio::test]
+async fn small_files_that_share_a_pack_outlive_a_sweep_a_rival_and_each_others_purges() -> Result<()>
+{
+    let mut it = Native::start().await?;
+    let (clone, collect) = (it.clone("").await?, ["gc", "run", "--grace=0s"]);
+    let fill = "for n in $(seq 100 329); do seq $n 1200 > $n; done; seq 22000 > chunks; printf tiny > tiny";
+    clone.run(&format!("{fill}; git add .; git commit -qm Fill")).await?;
+    it.model.create_branch("rival", "main").await?;
+    // The push has secured its pack. One of its files then gets a root, which fails one of its transactions.
+    let rival = async {
+        it.model.commit("rival", &[Edit::Inline("same", b"tiny")]).await?;
+        it.node.operator.run(&collect).await
+    };
+    overtake(it.node.gates.close("after-check")?, clone.run("git push"), rival).await?.0?;
+
+    let purged = Sha256::of(&std::fs::read(clone.path("150"))?).to_string();
+    clone.run("git rm -q 150; git commit -qm Out; git push -q").await?;
+    it.model.purge(&purged).await?;
+    it.node.operator.run(&collect).await?;
+    it.node.process.restart().await?;
+    let (new, sum) = (it.clone("--depth 1").await?, "cat * | sha256sum");
+    ensure!(new.run(sum).await? == clone.run(sum).await?);
+    ensure_file(&it.model, "main", "chunks", &std::fs::read(clone.path("chunks"))?).await?;
+    it.node.operator.run(&["check", "--read-data"]).await.map(drop)
+}
+
+#[tokio::test]
 async fn a_pruned_history_is_cloned_and_pushed_to_but_not_tagged() -> Result<()> {
     let it = Native::start().await?;
     let clone = it.clone("").await?;
