@@ -36,6 +36,17 @@ etcd has no call that only syncs. A request for a snapshot does so first, and th
 
 The first two rows had 200 reads a second, and the others 300. A commit's median stays at about four syncs.
 
+In the main job, `bench --cluster --objects disks --gbps 3 --seconds 15 --seed 5` ran once with each release build, with syncs held for 40 ms. Other work lies between the two, and the machine's load was about 80.
+
+| | `32aa5db5` | `6392d4eb` |
+|---|---|---|
+| Late pulls, of 278 | 41 | 21 |
+| Those that lost most in a request's metadata or token; in its memo | 28; 8 | 11; 7 |
+| A short pull's median wait for its resolve's metadata, ms | 6.0 | 1.5 |
+
+**Compaction** passes through the log, so all three members do it at once, and each synced after every 1,000 keys. The guard now sets 10,000, which is a setting of etcd's.
+With syncs of 50 ms, 30,000 records and a compaction every 4 s, a read's median and p99 were 97 and 387 ms, then 16 and 214 with the old limit, and 8 and 114 in one run with the new.
+
 ## What went wrong on the way
 
 - **Turns for all three after every write** took a group's calls for 24 idle nodes just over their limit of five each, since heartbeats never let a group rest. Followers now wait for ten entries, or three seconds.
@@ -45,4 +56,6 @@ The first two rows had 200 reads a second, and the others 300. A commit's median
 
 - A read of a partition that was written within the last sync of the log.
 - Every read during a turn, while one member is away.
-- Every read while etcd compacts its history. That passes through the log, so all three do it at once, and each syncs after every 1,000 keys.
+- Every read during each sync of a compaction.
+- **A pull that leaves a note.** The first HEAD of a path by huggingface_hub 0.30 to 0.36, the first GET of one by curl or wget, and the first read of a legacy commit by its id each wait for one commit.
+  Each note keeps a fixed wrong answer from coming back, and a gateway that answered first could die without it. A cookie-less GET could wait for a late memo in the HEAD's place, but one that follows no HEAD would then wait two seconds.

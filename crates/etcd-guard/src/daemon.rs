@@ -27,6 +27,8 @@ const TUNING: &[&str] = &[
     // A member answers no read while it syncs its database, so the members do that in turn (`sync_turns.rs`).
     "--backend-batch-limit=10000",
     "--backend-batch-interval=10m",
+    // All three compact at once, and each syncs after this many keys.
+    "--experimental-compaction-batch-limit=10000",
     "--grpc-keepalive-min-time=1s",
     "--logger=zap",
     "--log-level=warn",
