@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
-use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Outcome, Partition, Record};
@@ -15,6 +16,8 @@ use tessera_runtime::{Timestamp, fault, random};
 
 use crate::token_limits::TokenCeiling;
 use crate::{Accounts, Adoption, Error, MAX_ATTEMPTS, Result, RightsAccuracy, Scope};
+
+const TOKENS_ON_A_PAGE: usize = 256;
 
 /// Names a token without granting anything: the first eight bytes of its hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -205,6 +208,20 @@ impl Accounts {
         }
         tokens.sort_by_cached_key(|token| (token.user.clone(), token.created_at));
         Ok(tokens)
+    }
+
+    /// The same in no order, and with little memory however many there are.
+    pub fn scan_tokens(&self) -> BoxStream<'_, Result<Token>> {
+        let records = self.metadata.scan_table::<Token>().map_ok(|(_, found)| found.value);
+        let pages = records.try_chunks(TOKENS_ON_A_PAGE).map_err(|error| Error::from(error.1));
+        let with_ceilings = move |mut tokens: Vec<Token>| async move {
+            let keys = Vec::from_iter(tokens.iter().map(|it| self.ceiling_key(it.id())));
+            for (token, ceiling) in tokens.iter_mut().zip(self.metadata.get_many(&keys).await?) {
+                ceiling.inspect(|it| it.value.apply_to(token));
+            }
+            Result::Ok(stream::iter(tokens).map(Ok))
+        };
+        pages.and_then(with_ceilings).try_flatten().boxed()
     }
 
     /// Stores and returns what `change` makes of the record. `None` stores nothing.

@@ -38,7 +38,7 @@ pub use http::{
     revision_fits_a_url,
 };
 pub use marker::{is_marker, new_marker};
-pub use members::members_without;
+pub use members::{TokenHolders, members_without};
 pub use model::{
     Change, Commit, Content, Credential, Cursor, Entry, File, Folder, Identity, Listed, NewCommit,
     OtherRefs, Page, Probe, Repository, Resolved, Role, StoredObject, Write,

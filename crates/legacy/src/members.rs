@@ -9,20 +9,31 @@ use crate::{LegacyHub, all_pages};
 
 const ORGANISATIONS_AT_ONCE: usize = 16;
 
-/// The members who have none of these tokens, as `ORGANISATION/USER`; and the organisations whose members the hub
+/// The users who have valid tokens, and the organisations in which those have roles.
+#[derive(Default)]
+pub struct TokenHolders {
+    users: BTreeSet<String>,
+    organisations: BTreeSet<String>,
+}
+
+impl TokenHolders {
+    /// One that has ended counts for nothing.
+    pub fn add(&mut self, token: &Token) {
+        if token.is_valid() {
+            let roles = token.adoption.as_ref().map(|it| it.roles()).unwrap_or_default();
+            self.users.insert(token.user.clone());
+            self.organisations.extend(roles.iter().map(|(name, _)| name.to_owned()));
+        }
+    }
+}
+
+/// The members who have no token, as `ORGANISATION/USER`; and the organisations whose members the hub
 /// does not give. It looks only at those in which some token has a role, since all others lack a token as owners.
 #[tessera_runtime::boxed]
-pub async fn members_without(hub: &dyn LegacyHub, tokens: &[Token]) -> (Vec<String>, Vec<String>) {
-    let (mut users, mut organisations) = (BTreeSet::new(), BTreeSet::new());
-    for token in tokens.iter().filter(|it| it.is_valid()) {
-        users.insert(&*token.user);
-        organisations.extend(
-            token
-                .adoption
-                .iter()
-                .flat_map(|it| Vec::from_iter(it.roles().iter().map(|it| it.0.to_owned()))),
-        );
-    }
+pub async fn members_without(
+    hub: &dyn LegacyHub,
+    TokenHolders { users, organisations }: TokenHolders,
+) -> (Vec<String>, Vec<String>) {
     let list = |organisation: String| async move {
         let members = all_pages(|cursor| hub.members(&organisation, cursor));
         let members = members.try_collect::<BTreeSet<String>>().await;

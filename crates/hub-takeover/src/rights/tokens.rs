@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{try_join, try_join_all};
-use futures::{FutureExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use tessera_accounts::{Access, Caller, Origin, ReportedRights, Token, TokenId};
 use tessera_catalog::{Kind, Repository, RepositoryName};
 use tessera_chunking::Sha256;
@@ -30,6 +30,7 @@ const EMPTY_PROBE_LIFETIMES: u32 = 4;
 const SECOND_CHANCES: usize = 2;
 /// How many of an owner's records are looked through for one that came from the legacy hub.
 const RECORDS_TRIED: usize = 100;
+const CALLERS_AT_ONCE: usize = 128;
 
 #[tessera_runtime::boxed]
 impl TokenRights {
@@ -396,11 +397,18 @@ impl TokenRights {
 
     /// Those of these accounts for which nobody could write once the legacy hub is off.
     pub(crate) async fn without_tokens(&self, mut owners: BTreeSet<String>) -> Result<Vec<String>> {
-        for token in self.accounts.tokens().await? {
-            let Some(caller) = self.accounts.caller(token.id()).await? else { continue };
-            for owner in caller.roles().into_keys().chain([token.user]) {
+        let callers = self.accounts.scan_tokens().map_ok(|token| async move {
+            Ok(self.accounts.caller(token.id()).await?.map(|caller| (token.user, caller)))
+        });
+        let mut callers = callers.try_buffer_unordered(CALLERS_AT_ONCE).boxed();
+        while !owners.is_empty()
+            && let Some(found) = callers.try_next().await?
+        {
+            let Some((user, caller)) = found else { continue };
+            for owner in caller.roles().into_keys().chain([user]) {
                 // No repository has this name, so a token that is limited to some does not count.
-                if caller.may(Access::Write, &format!("models/{owner}/*"), Origin::Both)
+                if owners.contains(&owner)
+                    && caller.may(Access::Write, &format!("models/{owner}/*"), Origin::Both)
                     && !(caller.acts_for_local(&owner) && self.has_name_conflict(&owner).await?)
                 {
                     owners.remove(&owner);

@@ -3,9 +3,11 @@
 //! Invariant: no round that covers everything passes while a legacy token works here that the hub has
 //! not been asked about, unless the operator has waived that.
 
+use std::future::ready;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Origin, Token, TokenId};
-use tessera_legacy::{Error as LegacyError, members_without};
+use tessera_legacy::{Error as LegacyError, TokenHolders, members_without};
 use tessera_migration::record_limits::first_lines;
 use tessera_runtime::{fault, patiently};
 
@@ -27,14 +29,17 @@ impl Verifier {
     pub(crate) async fn verify_tokens(&self, round: u64) -> Result<()> {
         self.tokens_probed.clear();
         // A token is kept before it is recorded, so in this order a new one is not taken for unkept.
-        let (recorded, kept) = (self.accounts.tokens().await?, self.kept_tokens.all().await?);
+        let adopted = self.accounts.scan_tokens().try_filter_map(|it| {
+            ready(Ok((it.adoption.is_some() && it.is_valid()).then(|| (it.user.clone(), it.id()))))
+        });
+        let mut unread: Vec<_> = adopted.try_collect().await?;
+        let kept = self.kept_tokens.all().await?;
+        unread.retain(|(_, id)| kept.get(id).is_none_or(Option::is_none));
+        unread.sort();
         let mut verdict = Verdict::of_round(round);
-        let is_unread = |it: &&Token| {
-            it.adoption.is_some() && it.is_valid() && kept.get(&it.id()).is_none_or(Option::is_none)
-        };
         let doubt = vec![Obstacle::new(Reason::UnknownRights, "")];
         let is_waived = self.waivers.apply(STORED_TOKENS, doubt).await?.standing.is_empty();
-        let unasked = unasked_finding(Vec::from_iter(recorded.iter().filter(is_unread)));
+        let unasked = unasked_finding(&unread);
         if is_waived { &mut verdict.waived } else { &mut verdict.problems }.extend(unasked);
         let kept = Vec::from_iter(kept.into_iter().filter_map(|(id, secret)| Some((id, secret?))));
         match self.verify_in_turn(round, kept).await {
@@ -46,15 +51,22 @@ impl Verifier {
             }
             outcome => outcome?,
         }
-        let examined = self.accounts.tokens().await?;
-        let (without, unknown) = members_without(&*self.legacy, &examined).await;
+        let mut holders = TokenHolders::default();
+        let unusual =
+            self.accounts.scan_tokens().inspect_ok(|it| holders.add(it)).try_filter(|it| {
+                let is_doubted = it.adoption.as_ref().is_some_and(|it| !it.namesakes.is_empty());
+                ready(is_doubted || it.untried().is_some())
+            });
+        let mut unusual: Vec<_> = unusual.try_collect().await?;
+        unusual.sort_by_cached_key(|token| (token.user.clone(), token.created_at));
+        let (without, unknown) = members_without(&*self.legacy, holders).await;
         let members = (first_lines(&without), first_lines(&unknown));
         self.amend_round(round, |it| {
             (it.members_without_tokens, it.members_unknown) = members.clone()
         })
         .await?;
-        verdict.notes.extend(untried_note(&examined));
-        self.report_doubted(&examined, is_waived, &mut verdict).await?;
+        verdict.notes.extend(untried_note(&unusual));
+        self.report_doubted(&unusual, is_waived, &mut verdict).await?;
         if [&verdict.problems, &verdict.notes, &verdict.waived].iter().all(|it| it.is_empty()) {
             return Ok(());
         }
@@ -174,8 +186,8 @@ fn doubted_finding(tokens: &[String]) -> Option<String> {
 }
 
 /// What the operator is told of tokens whose text we lack. No hub can be asked about a hash.
-fn unasked_finding(tokens: Vec<&Token>) -> Option<String> {
-    let named = tokens.iter().take(TOKENS_NAMED).map(|it| format!("{} of {}", it.id(), it.user));
+fn unasked_finding(tokens: &[(String, TokenId)]) -> Option<String> {
+    let named = tokens.iter().take(TOKENS_NAMED).map(|(user, id)| format!("{id} of {user}"));
     (!tokens.is_empty()).then(|| {
         format!(
             "the legacy hub cannot be asked about {} of them, since only their hashes are known, or they \
