@@ -118,7 +118,7 @@ The testers and reviewers that these pages name are models.
 | | [What a push waits for](pushes.md) | |
 | | [More partitions](splitting.md), [an etcd member at a new address](member-addresses.md) | That a record's key says where it belongs. |
 | | [Reading from the quicker two members](two-member-reads.md), [what etcd costs](etcd-cost.md) | That two equal answers are enough, and that syncing often is free. |
-| | [Reads that do not wait for etcd's disk](reads-beside-syncs.md) | That a read waits for the log, and that three members sync at different times. |
+| | [Reads that do not wait for etcd's disk](reads-beside-syncs.md), [where its requests come from](etcd-requests.md) | That a read waits for the log, and that three members sync at different times. |
 | | [Moving partitions between etcd groups](regrouping.md) | That a position in its name protects an object wherever its pin is. |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |
 | | [The last second before a checkpoint](last-second.md) | That a loss is acceptable once it is listed. |

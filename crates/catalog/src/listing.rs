@@ -4,6 +4,7 @@
 //! name enters the index before its first record is written, and never leaves: the index may say
 //! too much, but never too little.
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record};
@@ -55,16 +56,14 @@ impl Catalog {
         wanted: impl Fn(&Repository) -> bool,
     ) -> Result<Vec<Repository>> {
         const PAGE_RECORDS: usize = 256;
+        let first_pages = Kind::ALL.map(|kind| self.list_owner(kind, owner, None, PAGE_RECORDS));
         let mut found = Vec::new();
-        for kind in Kind::ALL {
-            let mut after = None;
-            while found.len() < limit {
-                let page = self.list_owner(kind, owner, after.as_ref(), PAGE_RECORDS).await?;
-                after = page.get(PAGE_RECORDS - 1).map(|last| last.name.clone());
+        for (kind, mut page) in Kind::ALL.into_iter().zip(try_join_all(first_pages).await?) {
+            loop {
+                let after = page.get(PAGE_RECORDS - 1).map(|last| last.name.clone());
                 found.extend(page.into_iter().filter(&wanted).take(limit - found.len()));
-                if after.is_none() {
-                    break;
-                }
+                let Some(after) = after.filter(|_| found.len() < limit) else { break };
+                page = self.list_owner(kind, owner, Some(&after), PAGE_RECORDS).await?;
             }
         }
         Ok(found)
@@ -84,7 +83,8 @@ impl Catalog {
         let mut after = after.map(|name| index.clone().with(name.name()));
         let mut found = Vec::new();
         while found.len() < limit {
-            let page = self.metadata.scan(&index, after.as_ref(), limit - found.len()).await?;
+            let lacking = limit - found.len();
+            let page = self.metadata.scan(&index, after.as_ref(), lacking).await?;
             let Some((last, _)) = page.last() else { break };
             after = Some(last.clone());
             let names: Vec<_> = page.iter().map(|(key, _)| name_in(key)).collect::<Result<_>>()?;
@@ -92,6 +92,9 @@ impl Catalog {
             let records = names.iter().zip(self.metadata.get_many(&keys).await?);
             found
                 .extend(records.filter_map(|(name, record)| Some(Repository::read(name, record?))));
+            if page.len() < lacking {
+                break;
+            }
         }
         Ok(found)
     }

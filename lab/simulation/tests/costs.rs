@@ -38,6 +38,9 @@ fn pushes_and_migrated_files_keep_to_their_calls() {
     }
     let (files, cost) = (MIGRATED_FILES as usize, &costs.migration);
     assert!(cost.count(Call::is_of_files) <= 20 * files, "{cost}");
+    // The repository's and its strand's. The worker that ends the strand goes on to the switch.
+    let posts = |call: &Call| call.what.starts_with("commit +migration-notice/");
+    assert!(cost.count(posts) <= 2, "{cost}");
 }
 
 /// The counts are for a gateway that has not met the repository, and then for one that has, but has

@@ -99,7 +99,8 @@ impl RepositoryImporter {
         let offset = resumable.prefix().bytes();
         let written =
             Box::pin(copy.run((resumable, size), file.like.clone(), Some(reserved))).await;
-        if is_claimed {
+        // Whoever looks for a claim finds the root first, and the switch drops all that are left.
+        if is_claimed && (written.is_err() || root == IfRooted::Heal) {
             Claims { copier: &self.copier, file: id }.release().await;
         }
         let path = if file.path.is_empty() { "an uncommitted object" } else { &file.path };

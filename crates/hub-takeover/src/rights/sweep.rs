@@ -49,14 +49,22 @@ impl TokenRights {
         }
         match self.kept_tokens.first(ours.name.owner(), FEW_TOKENS + 1).await?.len() <= FEW_TOKENS {
             true => self.require_swept(ours, job).await,
-            false => self.queue_sweep(ours).await,
+            false => self.queue_sweep(ours, job).await,
         }
     }
 
-    pub(crate) async fn queue_sweep(&self, ours: &Repository) -> Result<()> {
+    pub(crate) async fn queue_sweep(
+        &self,
+        ours: &Repository,
+        after: Option<&HeldJob>,
+    ) -> Result<()> {
         let task = Task::Sweep { name: ours.name.clone(), repository: ours.id };
-        self.queue.submit_once(task).await?;
-        Ok(self.queue.announce([ours.id.partition()].into()).await?)
+        self.queue.submit_once(task.clone()).await?;
+        match after {
+            Some(job) => job.hand_on(task),
+            None => self.queue.announce([ours.id.partition()].into()).await?,
+        }
+        Ok(())
     }
 
     /// The work of that job.

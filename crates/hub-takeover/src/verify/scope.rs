@@ -142,7 +142,7 @@ impl Verifier {
         for ours in self.records_in(partition).await? {
             // Without the hub, no legacy token would get in there.
             if ours.awaits_trials && (!ours.deleted || self.catalog.may_come_back(ours.id).await?) {
-                self.rights.queue_sweep(&ours).await?;
+                self.rights.queue_sweep(&ours, None).await?;
                 let why =
                     "its owner's tokens have yet to be tried on it: see `tessera migrate status`";
                 unswitched.push(Finding::new(&ours.name, why));

@@ -27,6 +27,7 @@ use std::time::Duration;
 
 use tessera_jobs::Signal;
 use tessera_jobs::queue::{Capacity, Ending, Scheduler, Task as _};
+use tessera_metadata::{Key, Versioned};
 use tessera_runtime::{ErrorKind, random, simulation};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -79,20 +80,25 @@ impl Migration {
         let mut tasks = BTreeMap::<tokio::task::Id, Task>::new();
         // Strands are long and use a core, so a worker adds one only when the others have had time to.
         let mut next_strand_at = Instant::now();
+        let mut successor = None;
         loop {
             let mut slots = Slots::beside(tasks.values(), self.settings.jobs, next_strand_at);
             slots.is_cut_off = self.reach.is_doubted();
             let running =
                 |account: &str| tasks.values().filter(|it| it.account() == account).count();
             let is_working = async { self.orders.recent().await.is_ok_and(|it| it.is_working()) };
-            if let Some((key, seen)) = scheduler.next(&slots, running, is_working).await {
+            let next = match self.take_up(successor.take(), &slots).await {
+                None => scheduler.next(&slots, running, is_working).await,
+                found => found,
+            };
+            if let Some((key, seen)) = next {
                 let (migration, task) = (self.clone(), seen.value.task.clone());
                 let job = jobs.spawn(async move {
-                    if let Ok(Some(lease)) = migration.queue.take(key, seen).await {
-                        let is_pressing = lease.urgency() == Urgency::Pressing;
-                        let turn = pace::IS_PRESSING.scope(is_pressing, migration.run(lease));
-                        migration.pacer.pacing().run(turn).await;
-                    }
+                    let lease = migration.queue.take(key, seen).await.ok()??;
+                    let is_pressing = lease.urgency() == Urgency::Pressing;
+                    let turn = pace::IS_PRESSING.scope(is_pressing, migration.run(&lease));
+                    migration.pacer.pacing().run(turn).await;
+                    lease.successor()
                 });
                 if task.moves_bytes() {
                     next_strand_at = Instant::now() + self.queue.round();
@@ -110,7 +116,9 @@ impl Migration {
             tokio::select! {
                 biased;
                 Some(ended) = jobs.join_next_with_id() => {
-                    let task = tasks.remove(&ended.map_or_else(survive, |(id, ())| id));
+                    let id;
+                    (id, successor) = ended.unwrap_or_else(|failure| (survive(failure), None));
+                    let task = tasks.remove(&id);
                     if task.is_some_and(|task| task.moves_bytes()) {
                         next_strand_at = Instant::now();
                     }
@@ -123,20 +131,39 @@ impl Migration {
         }
     }
 
-    async fn run(&self, lease: HeldJob) {
+    /// The job of a task that was [handed on](HeldJob::hand_on), if this worker can take it now. If not, it is announced.
+    async fn take_up(
+        &self,
+        task: Option<Task>,
+        slots: &Slots,
+    ) -> Option<(Key<Job>, Versioned<Job>)> {
+        let key = self.queue.key_of_job(&task?);
+        if self.orders.recent().await.is_ok_and(|it| it.is_working())
+            && let Ok(seen) = self.metadata.get(&key).await
+        {
+            let seen = seen.filter(|it| it.value.is_due())?;
+            if slots.fits(&seen.value) {
+                return Some((key, seen));
+            }
+        }
+        self.queue.announce([key.partition()].into()).await.ok();
+        None
+    }
+
+    async fn run(&self, lease: &HeldJob) {
         // Only once, so that a hub which is merely very slow still gets its time.
         let may_hand_back = lease.job.task.decides_a_round() && lease.job.failures == 0;
         let outcome = tokio::select! {
             biased;
-            outcome = Box::pin(self.perform(&lease)) => outcome,
+            outcome = Box::pin(self.perform(lease)) => outcome,
             error = self.reach.found_silent(), if may_hand_back => Err(error),
-            () = self.queue.keep_renewing(&lease) => return,
+            () = self.queue.keep_renewing(lease) => return,
         };
         let ending = outcome.unwrap_or_else(|error| match error {
             Error::Paused | Error::LeaseLost => Ending::After(Duration::ZERO),
-            error => self.record_failure(&lease, error),
+            error => self.record_failure(lease, error),
         });
-        self.queue.release(&lease, ending).await;
+        self.queue.release(lease, ending).await;
     }
 
     async fn perform(&self, lease: &HeldJob) -> Result<Ending> {

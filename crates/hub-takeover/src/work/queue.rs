@@ -160,7 +160,7 @@ impl Queue {
         self.jobs_of(name).with("read-back")
     }
 
-    fn key_of_job(&self, task: &Task) -> Key<Job> {
+    pub(super) fn key_of_job(&self, task: &Task) -> Key<Job> {
         match task {
             Task::Discover { purpose: Purpose::Migrate { .. }, .. } => {
                 Key::new(HOME).with("\0migrate")

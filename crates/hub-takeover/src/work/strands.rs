@@ -59,7 +59,7 @@ impl Migration {
             let _unconditional = self.metadata.commit(transaction).await?;
         }
         if is_last {
-            self.queue.announce([key.partition()].into()).await?;
+            lease.hand_on(Task::Repository(name.clone()));
         } else if is_alive && !self.importer.has_strands(repository).await? {
             self.queue.look_again(name).await?;
         }

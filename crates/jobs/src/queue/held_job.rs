@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tessera_metadata::{Key, Result, Transaction, Versioned};
 use tessera_runtime::{Timestamp, random};
+use tokio::time::{Instant, sleep_until};
 
 use super::job::LONGEST_DELAY;
 use super::{Demand, Job, MAX_PASSING_FAILURES, Notice, Queue, Task};
@@ -26,11 +27,24 @@ pub struct HeldJob<T: Task> {
     demand: Mutex<Option<Demand<T::Part>>>,
     /// The job as this worker last wrote it, which spares a read before the next write.
     written: Mutex<Option<Versioned<Job<T>>>>,
+    renewed_at: Mutex<Instant>,
     /// Whether its holder has begun to [finish](Queue::finish_with) it.
     is_finishing: AtomicBool,
+    successor: Mutex<Option<T>>,
 }
 
 impl<T: Task> HeldJob<T> {
+    /// Leaves a task that has just been queued in this job's partition to the same worker, in place of a
+    /// notice. If that worker dies, the notice for the end of this job's lease leads to it.
+    pub fn hand_on(&self, successor: T) {
+        *self.successor.lock() = Some(successor);
+    }
+
+    /// The worker must take it, or announce it.
+    pub fn successor(&self) -> Option<T> {
+        self.successor.lock().take()
+    }
+
     /// Takes in the demand of a later version of its record.
     pub fn note(&self, job: &Job<T>) {
         *self.demand.lock() = job.demand;
@@ -99,11 +113,20 @@ impl<T: Task> Queue<T> {
         Ok(self.metadata.commit(transaction).await?.version().map(|version| {
             let written = Mutex::new(Some(Versioned { value: job.clone(), version }));
             let (demand, is_finishing) = (Mutex::new(job.demand), AtomicBool::new(false));
-            HeldJob { key, demand, written, is_finishing, job }
+            let renewed_at = Mutex::new(Instant::now());
+            HeldJob {
+                key,
+                demand,
+                written,
+                renewed_at,
+                is_finishing,
+                job,
+                successor: Mutex::default(),
+            }
         }))
     }
 
-    /// Replaces a held job with what `change` makes of it, or with nothing.
+    /// Replaces a held job with what `change` makes of it, or with nothing. It is given with its lease renewed.
     pub async fn amend(
         &self,
         held: &HeldJob<T>,
@@ -121,13 +144,14 @@ impl<T: Task> Queue<T> {
             held.note(&value);
             let mut transaction = Transaction::new(held.key.partition());
             transaction.require(&held.key, Some(version));
-            let changed = change(value);
+            let changed = change(Job { due: Timestamp::now() + self.lease, ..value });
             match &changed {
                 Some(job) => transaction.put(&held.key, job),
                 None => transaction.delete(&held.key),
             }
             if let Some(version) = self.metadata.commit(transaction).await?.version() {
                 *held.written.lock() = changed.map(|value| Versioned { value, version });
+                *held.renewed_at.lock() = Instant::now();
                 return Ok(());
             }
         }
@@ -156,10 +180,15 @@ impl<T: Task> Queue<T> {
 
     /// Renews a job's lease until it is dropped. Returns once the job is someone else's.
     pub async fn keep_renewing(&self, held: &HeldJob<T>) {
+        let mut tried_at = Instant::now();
         loop {
-            tokio::time::sleep(self.lease / 3).await;
-            let extend = |job| Some(Job { due: Timestamp::now() + self.lease, ..job });
-            if let Err(AmendError::LeaseLost) = self.amend(held, extend).await
+            let due = || tried_at.max(*held.renewed_at.lock()) + self.lease / 3;
+            while Instant::now() < due() {
+                sleep_until(due()).await;
+            }
+            let renewed = self.amend(held, Some).await;
+            tried_at = Instant::now();
+            if let Err(AmendError::LeaseLost) = renewed
                 && !held.is_finishing.load(Ordering::Relaxed)
             {
                 return;
