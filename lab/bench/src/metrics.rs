@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// Counters by name, without the `tessera_` and `_total`, summed over labels and nodes. A
 /// histogram's `_count` is one too. Metadata calls are also kept by their labels, as in `calls get token`.
+/// What was read from cells is kept as `fetched bytes`.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Metrics(BTreeMap<String, f64>);
 
@@ -30,6 +31,9 @@ impl Metrics {
         for (name, value) in page.lines().filter_map(table_calls) {
             metrics.0.insert(name, value);
         }
+        let fetches = page.lines().filter(|line| line.contains("call=\"get\"")).filter_map(counter);
+        let fetched = fetches.filter(|(name, _)| *name == "objects_bytes").map(|(_, bytes)| bytes);
+        metrics.0.insert("fetched bytes".into(), fetched.sum());
         Ok(metrics)
     }
 

@@ -8,7 +8,8 @@ use anyhow::Result;
 use tempfile::TempDir;
 
 use crate::{
-    DISK_DELETE_KEY, DISK_KEY, Launch, Node, NodeOptions, Process, Ready, binary, free_address,
+    DISK_DELETE_KEY, DISK_KEY, Detour, Launch, Node, NodeOptions, Process, Ready, binary,
+    free_address,
 };
 
 /// Servers of one disk each. Each counts as a machine.
@@ -19,6 +20,9 @@ pub struct DiskServers {
     /// The directory of their store's nodes.
     pub data: Arc<TempDir>,
     folder: TempDir,
+    /// The bytes a second that each server is limited to.
+    speed: Option<u64>,
+    detours: Vec<Detour>,
 }
 
 impl DiskServers {
@@ -28,8 +32,13 @@ impl DiskServers {
 
     /// They wait for a node to make their store.
     pub async fn start(count: usize) -> Result<Self> {
+        Self::with_speed(count, None).await
+    }
+
+    /// The same, but each moves only so many bytes a second, as a disk of its own would.
+    pub async fn with_speed(count: usize, speed: Option<u64>) -> Result<Self> {
         let (data, folder) = (Arc::new(TempDir::new()?), TempDir::new()?);
-        let mut disks = Self { servers: Vec::new(), data, folder };
+        let mut disks = Self { servers: Vec::new(), data, folder, speed, detours: Vec::new() };
         for _ in 0..count {
             disks.add().await?;
         }
@@ -40,7 +49,12 @@ impl DiskServers {
     pub async fn add(&mut self) -> Result<()> {
         let number = self.servers.len();
         std::fs::create_dir(self.disk(number))?;
-        self.servers.push(self.launch(number, self.data.path())?.start().await?);
+        let mut launch = self.launch(number, self.data.path())?;
+        if let (Some(speed), Ready::Listening(address)) = (self.speed, &launch.ready) {
+            let detour = self.detours.push_mut(Detour::limited(*address, speed).await?);
+            launch = launch.args(["--advertise", &detour.address.to_string()]);
+        }
+        self.servers.push(launch.start().await?);
         Ok(())
     }
 

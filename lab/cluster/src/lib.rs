@@ -5,6 +5,7 @@
 
 mod binaries;
 mod cluster;
+mod detour;
 mod disk_servers;
 mod gates;
 mod gitea;
@@ -23,6 +24,7 @@ pub use cluster::{
     Cluster, DISK_DELETE_KEY, DISK_KEY, Description, Lifetime, Machines, Objects, Options, Plan,
     ProcessEntry, Shape,
 };
+pub use detour::Detour;
 pub use disk_servers::DiskServers;
 pub use gates::{Gate, Gates};
 pub use gitea::Gitea;

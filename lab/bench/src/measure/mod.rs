@@ -18,7 +18,6 @@ mod etcd;
 mod etcd_capacity;
 mod etcd_group;
 mod failover;
-mod far_bucket;
 mod first_pull;
 mod first_status;
 mod fleet;
@@ -26,8 +25,6 @@ mod fragmentation;
 mod git;
 mod growing_history;
 mod huge_file;
-mod large_file;
-mod large_push;
 mod large_switch;
 mod legacy_load;
 mod lfs_files;
@@ -44,10 +41,10 @@ mod migration_dedup;
 mod open_streams;
 mod outage;
 mod overload;
-mod own_push;
 mod plan_accuracy;
 mod popular_base;
 mod programs;
+mod real_size;
 mod regroup;
 mod repair;
 mod resuming;
@@ -119,8 +116,6 @@ enum Benchmark {
     Failover(failover::Args),
     /// The first `hf download` of an uncopied file, and how often it crosses the legacy link.
     FirstPull(first_pull::Args),
-    /// An upload with 30 ms to the bucket, against one with none.
-    FarBucket(far_bucket::Args),
     /// What the first `tessera status` reads after a restart.
     FirstStatus(first_status::Args),
     /// A thousand complete nodes on this machine: their start, their idle calls, and `status`.
@@ -133,10 +128,6 @@ enum Benchmark {
     GrowingHistory(growing_history::Args),
     /// A file of 100 GB: pulled, copied by a worker that is killed on the way, and pulled again.
     HugeFile(huge_file::Args),
-    /// The speed and the node's peak memory for one large file, up and down.
-    LargeFile(large_file::Args),
-    /// A push of 12 GB as chunks to the local cluster, and of the next checkpoint.
-    LargePush(large_push::Args),
     /// The longest wait at the switch of a repository with very many paths or tags.
     LargeSwitch(large_switch::Args),
     /// Requests to a legacy hub that is near its limit, after the cut-in and after `migrate start`.
@@ -169,12 +160,12 @@ enum Benchmark {
     Outage(outage::Args),
     /// Pulls at twice and four times what gateways can send, and just afterwards.
     Overload(overload::Args),
-    /// `tessera push` of a large file against SHA-256, and of many small ones.
-    OwnPush(own_push::Args),
     /// `migrate plan` against the truth, when one account has a third of the bytes.
     PlanAccuracy(plan_accuracy::Args),
     /// What one more fine-tune takes after many others, and among many unrelated files.
     PopularBase(popular_base::Args),
+    /// Real clients with a file of 10 GB and with small ones, up and down, beside MinIO.
+    RealSize(real_size::Args),
     /// The main job while the store goes from one etcd group to three, and back to two.
     Regroup(regroup::Args),
     /// How long the repair of own disks takes, and how likely a volume is to be lost, in virtual time.
@@ -221,15 +212,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::EtcdGroup(args) => etcd_group::run(args).await?,
         Benchmark::Failover(args) => failover::run(args).await?,
         Benchmark::FirstPull(args) => first_pull::run(args).await?,
-        Benchmark::FarBucket(args) => far_bucket::run(args).await?,
         Benchmark::FirstStatus(args) => first_status::run(args)?,
         Benchmark::Fleet(args) => fleet::run(args).await?,
         Benchmark::Fragmentation(args) => fragmentation::run(args).await?,
         Benchmark::Git(args) => git::run(args).await?,
         Benchmark::GrowingHistory(args) => growing_history::run(args).await?,
         Benchmark::HugeFile(args) => huge_file::run(args).await?,
-        Benchmark::LargeFile(args) => large_file::run(args).await?,
-        Benchmark::LargePush(args) => large_push::run(args).await?,
         Benchmark::LargeSwitch(args) => large_switch::run(args).await?,
         Benchmark::LegacyLoad(args) => legacy_load::run(args).await?,
         Benchmark::LfsFiles(args) => lfs_files::run(args)?,
@@ -246,9 +234,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::OpenStreams(args) => open_streams::run(args).await?,
         Benchmark::Outage(args) => outage::run(args).await?,
         Benchmark::Overload(args) => overload::run(args).await?,
-        Benchmark::OwnPush(args) => own_push::run(args).await?,
         Benchmark::PlanAccuracy(args) => plan_accuracy::run(args).await?,
         Benchmark::PopularBase(args) => popular_base::run(args).await?,
+        Benchmark::RealSize(args) => real_size::run(args).await?,
         Benchmark::Regroup(args) => regroup::run(args).await?,
         Benchmark::Repair(args) => repair::run(args)?,
         Benchmark::Resuming(args) => resuming::run(args)?,

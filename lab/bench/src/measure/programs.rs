@@ -85,7 +85,7 @@ impl Program {
 }
 
 /// Of those that have ended, which leaves the running node out.
-fn processor_seconds_of_children() -> Result<f64> {
+pub(super) fn processor_seconds_of_children() -> Result<f64> {
     let stat = fs::read_to_string("/proc/self/stat")?;
     let times =
         stat.rsplit_once(')').context("no process name")?.1.split_whitespace().skip(13).take(2);

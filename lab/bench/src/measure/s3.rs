@@ -14,6 +14,7 @@ use reqwest::Method;
 use super::table::Table;
 use crate::processes::{Processes, TESSERA, peak_memory_bytes};
 
+pub(super) const BUCKET: &str = "weights";
 /// As boto3 sends them.
 pub(super) const PART_BYTES: u64 = 8 << 20;
 const PARTS_AT_ONCE: usize = 10;
@@ -82,7 +83,20 @@ pub(super) fn client(endpoint: &str, [id, secret]: &[String; 2]) -> Result<Amazo
     let client = AmazonS3Builder::new().with_endpoint(endpoint).with_allow_http(true);
     let client = client.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     let client = client.with_access_key_id(id).with_secret_access_key(secret);
-    Ok(client.with_bucket_name("weights").build()?)
+    Ok(client.with_bucket_name(BUCKET).build()?)
+}
+
+/// A new key of the user `ada`.
+pub(super) async fn create_key(node: &Node) -> Result<[String; 2]> {
+    let key = node.operator.json(&["key", "create", "ada"]).await?;
+    let field = |name: &str| key[name].as_str().map(String::from).context("a field is missing");
+    Ok([field("access_key_id")?, field("secret_access_key")?])
+}
+
+pub(super) async fn create_bucket(endpoint: &str, key: &[String; 2]) -> Result<()> {
+    let (client, lifetime) = (client(endpoint, key)?, Duration::from_secs(3600));
+    let url = client.signed_url(Method::PUT, &Path::default(), lifetime).await?;
+    Ok(reqwest::Client::new().put(url).send().await?.error_for_status().map(drop)?)
 }
 
 /// One bucket on a node of its own.
@@ -101,14 +115,10 @@ impl Bucket {
             .args(&["--s3-listen", &address, "--cache-memory", "128MiB"])
             .start()
             .await?;
-        let key = node.operator.json(&["key", "create", "ada"]).await?;
-        let field = |name: &str| key[name].as_str().map(String::from).context("a field is missing");
-        let (endpoint, key) =
-            (format!("http://{address}"), [field("access_key_id")?, field("secret_access_key")?]);
+        let (endpoint, key) = (format!("http://{address}"), create_key(&node).await?);
+        create_bucket(&endpoint, &key).await?;
         let (client, http) = (client(&endpoint, &key)?, reqwest::Client::new());
-        let bucket = Self { endpoint, key, node, client, http };
-        bucket.http.put(bucket.url(Method::PUT, "").await?).send().await?.error_for_status()?;
-        Ok(bucket)
+        Ok(Self { endpoint, key, node, client, http })
     }
 
     async fn url(&self, method: Method, key: &str) -> Result<reqwest::Url> {

@@ -9,9 +9,9 @@ use futures::future::try_join_all;
 use tessera_etcd_guard::Disk;
 use tessera_metadata::EtcdSettings;
 
-use super::detour::Detour;
 use super::tracked::Tracked;
 use super::{Cluster, Daemon, Role};
+use crate::Detour;
 use crate::Launch;
 
 /// etcd's heap is small and turns over quickly, so by default Go collects it many times a second.

@@ -5,7 +5,6 @@
 
 mod ceph;
 mod certificates;
-mod detour;
 mod disks;
 mod etcd;
 mod node;
@@ -25,12 +24,11 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-use self::detour::Detour;
 pub use self::disks::{DISK_DELETE_KEY, DISK_KEY};
 use self::plan::{Daemon, Role};
 pub use self::plan::{Machines, Objects, Options, Plan, Shape};
 use self::tracked::Tracked;
-use crate::{ADMIN_TOKEN, Operator};
+use crate::{ADMIN_TOKEN, Detour, Operator};
 
 const EXIT_PATIENCE: Duration = Duration::from_secs(60);
 
