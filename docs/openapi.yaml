@@ -249,9 +249,9 @@ paths:
           application/json:
             schema:
               type: object
-              required: [rule]
               properties:
                 rule: { $ref: "#/components/schemas/Retention" }
+                uncommitted_seconds: { type: [integer, "null"], minimum: 0, description: "Also takes the files that no commit names, if they were last uploaded this long ago. Without a rule it takes only those." }
                 dry_run: { type: boolean }
       responses:
         "200":
@@ -270,6 +270,8 @@ paths:
                   logical_bytes: { type: integer }
                   freed_bytes: { type: [integer, "null"], description: Only a dry run has it. }
                   freed_is_upper_bound: { type: boolean }
+                  uncommitted_files: { type: integer, description: Those that no commit names and that it was not asked to take. }
+                  uncommitted_bytes: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /api/prune-rule/{name}:
     parameters:

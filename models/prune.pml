@@ -1,6 +1,7 @@
 /* A prune against uploads, skipped uploads, commits, new tags and the removal of its rule (hub/src/prune.rs, catalog/src/outdated.rs, pruned.rs).
  * A set of files is a mask, and each file has a size of its own. At first old commits name files 1 and 2,
  * the head holds file 4, and file 8 is an object that no commit names. The prune takes one file at a time.
+ * It may be asked for old commits' files, for objects that no commit names, or for both.
  * Each -DBUG_* removes one rule, and must break an assertion. */
 
 byte stored = 15, named = 7, head = 4, tagged;
@@ -24,7 +25,7 @@ proctype user(byte u) {
        :: file && (unpurged & u) ->
 #endif
           assert(stored & file);
-          if :: head = file :: head = head | file fi;
+          if :: head = file :: head = head | file :: skip /* its branch is deleted at once */ fi;
           named = named | file; waiting = waiting & ~file;
 #ifndef BUG_COMMIT_KEEPS_FENCE
           rewritten = rewritten | file
@@ -77,11 +78,13 @@ proctype user(byte u) {
 }
 
 proctype prune() {
-  byte going, file;
+  byte going, file, seen;
+  bool of_history, of_uploads;
+  atomic { if :: of_history = true :: of_uploads = true :: of_history = true; of_uploads = true fi; seen = named };
 #ifdef BUG_TAKES_EVERY_ROOT
   going = stored;
 #else
-  going = named;
+  going = (of_history -> seen : 0) | (of_uploads -> stored & ~seen : 0);
 #endif
   going = going & ~(head | tagged);
 search:
@@ -91,6 +94,9 @@ search:
   going = going & ~head;                          /* the refs are no snapshot */
   going = going & ~tagged;
   going = going & ~uploaded;                      /* no commit that came after its first look ends a wait */
+#ifndef BUG_SEARCHES_ONLY_REFS
+  going = going & ~(named & ~seen);               /* the commits that are new since the first look */
+#endif
 #endif
   do
   :: !going -> break
@@ -99,7 +105,7 @@ search:
 #ifndef BUG_PURGE_UNFENCED
        if :: rewritten & file -> goto search :: else fi;
 #endif
-       assert(rule && (named & file) && !((head | tagged | waiting) & file));
+       assert(rule && (named & file -> of_history : of_uploads) && !((head | tagged | waiting) & file));
        stored = stored & ~file; going = going & ~file; unpurged = 0 }
   od
 }

@@ -84,7 +84,7 @@ pub use listed_refs::SinceListing;
 pub use locate::{Located, Snapshot, XetFile};
 pub use memos::{Board, Subject, Topic};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
-pub use outdated::{Outdated, OutdatedFile};
+pub use outdated::{Outdated, OutdatedFile, Sought};
 pub use paths::{IndexedFromStart, Twin};
 pub use pending::Pending;
 pub use pointer::PointerLength;

@@ -1,9 +1,12 @@
 //! Finds the large files that commits name, and that no ref or kept commit holds (`models/prune.pml`).
 //!
+//! On request it finds the uploads that no commit names, too.
+//!
 //! History is read once. Afterwards only what has moved is read, so a search that a commit has
 //! overtaken is quick to repeat. Files only ever leave the result.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -27,10 +30,26 @@ pub struct OutdatedFile {
     pub sha256: Sha256,
     /// Its length in bytes.
     pub size: u64,
-    /// Where it was first committed.
+    /// Where it was first committed. It is empty if it never was.
     pub path: String,
-    /// And when.
+    /// And when, or else when it was first uploaded.
     pub committed_at: Timestamp,
+}
+
+impl OutdatedFile {
+    /// Whether it is an upload that no commit names.
+    pub fn is_uncommitted(&self) -> bool {
+        self.path.is_empty()
+    }
+}
+
+/// What a search looks for.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sought {
+    /// The files of the commits that this does not keep.
+    pub history: Option<Retention>,
+    /// The files that no commit names, and that were last uploaded before this time.
+    pub uploaded_before: Option<Timestamp>,
 }
 
 /// The files that a branch had when it was deleted. No commit's date says until when it had them.
@@ -61,8 +80,11 @@ impl DeletedHead {
 pub struct Outdated {
     /// The files that nothing held at any look so far.
     pub files: BTreeMap<Sha256, OutdatedFile>,
+    /// The lengths of the uploads that no commit named at first, and that were not sought.
+    pub other_uploads: Vec<u64>,
     repository: RepositoryId,
     retention: Retention,
+    uploaded_before: Timestamp,
     /// The commits that there were at first. Any later one is kept.
     commits: BTreeMap<CommitId, Head>,
     /// Where branches stood when their last commits were searched.
@@ -95,9 +117,11 @@ impl Catalog {
     pub async fn find_outdated(
         &self,
         repository: RepositoryId,
-        retention: Retention,
+        Sought { history, uploaded_before }: Sought,
         only_reached: bool,
     ) -> Result<Outdated> {
+        let (retention, uploaded_before) =
+            (history.unwrap_or_default(), uploaded_before.unwrap_or_default());
         let (mut scan, mut commits) =
             (self.metadata.scan_all(repository.key::<Commit>()), BTreeMap::new());
         let mut followed = BTreeSet::new();
@@ -130,12 +154,28 @@ impl Catalog {
             .await?;
             charge(bytes).await;
         }
+        let (mut roots, mut other_uploads) = (pin!(self.store.all_roots(repository)), Vec::new());
+        while !only_reached && let Some((sha256, root)) = roots.try_next().await? {
+            if root.inline || files.contains_key(&sha256) || inline.contains(&sha256) {
+                continue;
+            }
+            charge(ITEM_BYTES).await;
+            let (size, path, committed_at) = (root.size, String::new(), root.created);
+            match committed_at < uploaded_before {
+                true => _ = files.insert(sha256, OutdatedFile { sha256, size, path, committed_at }),
+                false => other_uploads.push(size),
+            }
+        }
         // A purge goes by content, and would take the inline file too.
-        files.retain(|sha256, _| !inline.contains(sha256));
+        files.retain(|sha256, file| {
+            !inline.contains(sha256) && (history.is_some() || file.is_uncommitted())
+        });
         let mut outdated = Outdated {
             files,
+            other_uploads,
             repository,
             retention,
+            uploaded_before,
             commits: commits.iter().map(|(id, (head, _))| (*id, *head)).collect(),
             searched_heads: BTreeSet::new(),
             searched_nodes: BTreeSet::new(),
@@ -181,12 +221,16 @@ impl Catalog {
 
     /// Takes out the files that were lately uploaded again, and that no commit has named since.
     async fn spare_uploaded(&self, outdated: &mut Outdated) -> Result<()> {
-        let Outdated { repository, files, commits, .. } = outdated;
+        let Outdated { repository, files, commits, uploaded_before, .. } = outdated;
         let (mut uploads, mut waiting) =
             (self.metadata.scan_all(repository.key::<UploadedAgain>()), BTreeMap::new());
         while let Some((_, upload)) = uploads.try_next().await? {
             let UploadedAgain { sha256, at } = upload.value;
-            if files.contains_key(&sha256) && at.age() < Outdated::RESPITE {
+            let is_recent = |file: &OutdatedFile| match file.is_uncommitted() {
+                true => at >= *uploaded_before,
+                false => at.age() < Outdated::RESPITE,
+            };
+            if files.get(&sha256).is_some_and(is_recent) {
                 waiting.insert(sha256, at);
             }
         }
@@ -226,7 +270,21 @@ impl Catalog {
             }
         }
         self.spare_uploaded(&mut outdated).await?;
+        if outdated.files.values().any(OutdatedFile::is_uncommitted) {
+            self.spare_new_commits(&mut outdated).await?;
+        }
         Ok(outdated)
+    }
+
+    /// A commit ends a file's being uncommitted even if its branch has gone again.
+    async fn spare_new_commits(&self, outdated: &mut Outdated) -> Result<()> {
+        let mut commits = self.metadata.scan_all(outdated.repository.key::<Commit>());
+        while let Some((key, commit)) = commits.try_next().await? {
+            if !outdated.commits.contains_key(&Commit::id_in(&key)) {
+                self.spare(outdated, commit.value.tree).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn spare_last_commits(&self, outdated: &mut Outdated, head: CommitId) -> Result<()> {

@@ -121,6 +121,8 @@ pub enum Error {
     TooLarge { what: &'static str, limit: &'static str, advice: &'static str },
     #[error("this cannot be done until {} has been migrated: try again later, or ask an operator to take it next", .0.owner_and_name())]
     NotYetSwitched(RepositoryName),
+    #[error("a commit on the legacy hub may yet name the uncommitted files of {}: try again once `tessera migrate verify` has passed", .0.owner_and_name())]
+    CommitsMayFollow(RepositoryName),
     #[error(
         "this repository is still on the legacy hub, and this node was started without --legacy"
     )]
@@ -193,6 +195,7 @@ impl Error {
             | Self::TokenNotLetIn
             | Self::PurgedMeanwhile(_) => ErrorKind::Retry,
             Self::NotYetSwitched(_)
+            | Self::CommitsMayFollow(_)
             | Self::PurgedUntilSwitched(_)
             | Self::SharesBytes { .. }
             | Self::MovedSinceListed { .. } => ErrorKind::Conflict,

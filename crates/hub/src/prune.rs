@@ -1,14 +1,15 @@
-//! Purges the large files that only old commits name (`models/prune.pml`).
+//! Purges the large files that only old commits name, and on request those that none does (`models/prune.pml`).
 //!
-//! Invariant (saved): at the instant that a file goes, a commit names it, and no ref or kept commit holds
-//! it. Each batch is purged behind [`Fences`] that were read before the refs were.
+//! Invariant (saved): at the instant that a file goes, no ref or kept commit holds it. A commit names it if
+//! history is pruned, and none does if uploads are. Each batch is purged behind [`Fences`] that were read
+//! before the refs were.
 
 use std::collections::BTreeSet;
 
 use futures::TryFutureExt;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{
-    Error as CatalogError, Outdated, OutdatedFile, Repository, RepositoryName, Retention,
+    Error as CatalogError, Outdated, OutdatedFile, Repository, RepositoryName, Retention, Sought,
 };
 use tessera_chunking::Sha256;
 use tessera_metadata::FormatLevel;
@@ -46,6 +47,11 @@ impl Prune {
     /// The most that it takes. It leaves any of these that is committed or tagged in time.
     pub fn files(&self) -> Vec<OutdatedFile> {
         self.outdated.files.values().cloned().collect()
+    }
+
+    /// The lengths of the uploads that no commit names, and that it was not asked to take.
+    pub fn other_uploads(&self) -> &[u64] {
+        &self.outdated.other_uploads
     }
 }
 
@@ -123,35 +129,38 @@ impl Hub {
         &self,
         caller: &Caller,
         name: &RepositoryName,
-        retention: Retention,
+        sought: Sought,
         occasion: PruneRequester,
     ) -> Result<Prune> {
-        retention.check()?;
+        sought.history.map(Retention::check).transpose()?;
         let repository = self.open_to_prune(caller, name).await?;
-        let find = || self.find_prunable(&repository, retention, occasion);
+        let find = || self.find_prunable(&repository, sought, occasion);
         let (outdated, absent) = self.fail_if_deleted(&repository, hold(find).await).await?;
-        let standing_rule = (occasion == PruneRequester::StandingRule).then_some(retention);
+        let standing_rule = sought.history.filter(|_| occasion == PruneRequester::StandingRule);
         Ok(Prune { repository, standing_rule, outdated, absent, by: requester(caller) })
     }
 
     async fn find_prunable(
         &self,
         repository: &Repository,
-        retention: Retention,
+        sought: Sought,
         occasion: PruneRequester,
     ) -> Result<(Outdated, Vec<Sha256>)> {
         // `migrate verify` imports a late commit first, and gives it a branch afterwards.
         let only_reached =
             repository.as_on_the_hub().is_from_the_hub() && self.may_still_import().await?;
+        if only_reached && sought.uploaded_before.is_some() {
+            return Err(Error::CommitsMayFollow(repository.name.clone()));
+        }
         let (id, mut absent) = (repository.id, Vec::new());
-        let mut outdated = self.catalog.find_outdated(id, retention, only_reached).await?;
+        let mut outdated = self.catalog.find_outdated(id, sought, only_reached).await?;
         for batch in Vec::from_iter(outdated.files.keys().copied()).chunks(ROOTS_AT_ONCE) {
             let (roots, returned) =
                 (self.store.roots(id, batch).await?, self.store.have_returned(id, batch).await?);
             for ((sha256, root), has_returned) in batch.iter().zip(roots).zip(returned) {
                 let has_respite = has_returned && occasion == PruneRequester::StandingRule;
                 let file = outdated.files.remove(sha256).expect("it was listed");
-                absent.extend(root.is_none().then_some(*sha256));
+                absent.extend((root.is_none() && !file.is_uncommitted()).then_some(*sha256));
                 let root = root.filter(|it| !it.inline);
                 if let Some(root) =
                     root.filter(|it| !has_respite || it.created.age() >= Outdated::RESPITE)

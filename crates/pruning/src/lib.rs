@@ -6,13 +6,15 @@
 mod error;
 mod standing;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tessera_accounts::{AuditLog, Caller};
-use tessera_catalog::{OutdatedFile, RepositoryName, Retention};
+use tessera_catalog::{OutdatedFile, RepositoryName, Retention, Sought};
 use tessera_collector::Collector;
 use tessera_hub::{Error as HubError, Hub, Prune, PruneRequester};
-use tessera_runtime::Reserve;
+use tessera_runtime::{Reserve, Timestamp};
 
 pub use error::{Error, Result};
 
@@ -22,8 +24,12 @@ const FILES_PER_ENTRY: usize = 1000;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Request {
-    /// What stays.
+    /// What stays of history. All of it does if this says nothing, and uploads are to go.
+    #[serde(default)]
     pub rule: Retention,
+    /// Also takes the files that no commit names, if they were last uploaded so many seconds ago or more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uncommitted_seconds: Option<u32>,
     /// Whether to change nothing, and only say what would happen.
     #[serde(default)]
     pub dry_run: bool,
@@ -42,6 +48,12 @@ pub struct Report {
     pub freed_bytes: Option<u64>,
     /// Whether that leaves out what other repositories may share. Only the operator is told of those.
     pub freed_is_upper_bound: bool,
+    /// How many files no commit names, of those that it was not asked to take.
+    #[serde(default)]
+    pub uncommitted_files: usize,
+    /// Their lengths.
+    #[serde(default)]
+    pub uncommitted_bytes: u64,
 }
 
 /// A handle to pruning. It holds only the hub's caches.
@@ -66,11 +78,18 @@ impl Pruner {
         &self,
         caller: &Caller,
         name: &RepositoryName,
-        Request { rule, dry_run }: Request,
+        Request { rule, uncommitted_seconds, dry_run }: Request,
     ) -> Result<Report> {
+        let age = uncommitted_seconds.map(|seconds| Duration::from_secs(seconds.into()));
+        let sought = Sought {
+            history: Some(rule).filter(|rule| age.is_none() || *rule != Retention::default()),
+            uploaded_before: age.map(|age| Timestamp::now() - age),
+        };
         // A prune is how a full disk gets room again.
-        let plan = self.hub.plan_prune(caller, name, rule, PruneRequester::Request);
+        let plan = self.hub.plan_prune(caller, name, sought, PruneRequester::Request);
         let plan = Reserve::open_to(Box::pin(plan)).await?;
+        let (uncommitted_files, uncommitted_bytes) =
+            (plan.other_uploads().len(), plan.other_uploads().iter().sum());
         let (mut files, forecast) = match dry_run {
             true => (plan.files(), Some(self.forecast(caller, &plan).await?)),
             false => (self.carry_out(caller, "prune", plan).await?, None),
@@ -82,6 +101,8 @@ impl Pruner {
             files,
             freed_bytes: forecast.map(|(bytes, _)| bytes),
             freed_is_upper_bound: forecast.is_some_and(|(_, is_complete)| !is_complete),
+            uncommitted_files,
+            uncommitted_bytes,
         })
     }
 

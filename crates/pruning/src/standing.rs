@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::Caller;
-use tessera_catalog::{RepositoryName, Retention, StandingRule};
+use tessera_catalog::{RepositoryName, Retention, Sought, StandingRule};
 use tessera_collector::Job;
 use tessera_hub::{Error as HubError, PruneRequester};
 use tessera_jobs::{Lease, RecurringJob, Signal, Timestamped};
@@ -112,8 +112,9 @@ impl Pruner {
     async fn apply(&self, repository: RepositoryId, rule: Retention) -> Result<(), HubError> {
         let Some(found) = self.hub.catalog().find(repository).await? else { return Ok(()) };
         let caller = &Caller::for_standing_orders();
+        let sought = Sought { history: Some(rule), uploaded_before: None };
         let plan =
-            self.hub.plan_prune(caller, &found.name, rule, PruneRequester::StandingRule).await?;
+            self.hub.plan_prune(caller, &found.name, sought, PruneRequester::StandingRule).await?;
         self.carry_out(caller, "prune by the standing rule", plan).await.map(drop)
     }
 

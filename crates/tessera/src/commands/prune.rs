@@ -1,6 +1,7 @@
 //! `tessera prune`.
 
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use anyhow::Result;
 use reqwest::Method;
@@ -18,12 +19,14 @@ const EXAMPLES: &str = "\
 Examples:
   tessera prune ada/llama --keep-last 5 --dry-run
   tessera prune ada/llama --keep-last 5
-  tessera prune ada/llama --keep-last 5 --keep-days 30 --standing";
+  tessera prune ada/llama --keep-last 5 --keep-days 30 --standing
+  tessera prune ada/llama --uncommitted 0s --dry-run
+  tessera prune ada/llama --uncommitted 1d";
 
 /// Purge the large files that only old commits have
 ///
-/// It never takes a file that a branch's head or a tag holds, nor an object that no commit names.
-/// Commits and their ids stay.
+/// It never takes a file that a branch's head or a tag holds. An object that no commit names goes only
+/// with --uncommitted. Commits and their ids stay.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Args {
@@ -31,11 +34,15 @@ pub(crate) struct Args {
     repository: RepositoryName,
     /// Keep the files of each branch's last N commits
     #[arg(long, value_name = "N")]
-    #[arg(required_unless_present_any = ["keep_days", "show_rule", "remove_rule"])]
+    #[arg(required_unless_present_any = ["keep_days", "uncommitted", "show_rule", "remove_rule"])]
     keep_last: Option<NonZeroU32>,
     /// Keep every version of the last D days. With --keep-last, what either keeps stays
     #[arg(long, value_name = "D")]
     keep_days: Option<NonZeroU32>,
+    /// Take the uploads that no commit names, as of unfinished pushes, if they are this old
+    #[arg(long, value_name = "AGE", value_parser = units::parse_duration)]
+    #[arg(conflicts_with_all = ["standing", "show_rule", "remove_rule"])]
+    uncommitted: Option<Duration>,
     /// Change nothing, and say what would go and how much space that would free
     #[arg(long)]
     dry_run: bool,
@@ -60,8 +67,11 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         return args.call_rule(method, None, output).await;
     }
     let rule = Retention { keep_last: args.keep_last, keep_days: args.keep_days };
+    let uncommitted_seconds =
+        args.uncommitted.map(|age| age.as_secs().try_into().unwrap_or(u32::MAX));
     let prune = |dry_run| {
-        args.call::<Report>(Method::POST, "prune", Some(json!(Request { rule, dry_run })))
+        let request = Request { rule, uncommitted_seconds, dry_run };
+        args.call::<Report>(Method::POST, "prune", Some(json!(request)))
     };
     if !args.dry_run && args.confirmation.is_needed(output) {
         eprintln!("{}", describe(&prune(true).await?));
@@ -102,11 +112,20 @@ impl Args {
 }
 
 fn describe(report: &Report) -> String {
+    let (count, bytes) = (report.uncommitted_files, units::bytes(report.uncommitted_bytes));
+    let rest = format!(
+        "\n{count} files of {bytes} that no commit names stay. `--uncommitted 0s --dry-run` lists them."
+    );
+    describe_files(report) + if count > 0 { &rest } else { "" }
+}
+
+fn describe_files(report: &Report) -> String {
     if report.files.is_empty() {
         return "There is nothing to prune.".to_owned();
     }
     let rows = report.files.iter().map(|file| {
-        let (date, path) = (units::date(file.committed_at), file.path.escape_debug().to_string());
+        let path = if file.is_uncommitted() { "(never committed)" } else { &file.path };
+        let (date, path) = (units::date(file.committed_at), path.escape_debug().to_string());
         [date, units::bytes(file.size), file.sha256.to_string(), path]
     });
     let verb = if report.dry_run { "Would purge" } else { "Purged" };
@@ -118,5 +137,5 @@ fn describe(report: &Report) -> String {
             format!("That would free up to {bytes}, or less if other repositories share chunks.")
         }
     };
-    format!("{}{verb} {files}. {space}", table(["COMMITTED", "SIZE", "SHA-256", "PATH"], rows))
+    format!("{}{verb} {files}. {space}", table(["SINCE", "SIZE", "SHA-256", "PATH"], rows))
 }

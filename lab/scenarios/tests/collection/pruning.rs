@@ -133,6 +133,54 @@ async fn a_tag_and_a_commit_that_overtake_a_prune_keep_their_files() -> Result<(
 }
 
 #[tokio::test]
+async fn unfinished_uploads_are_shown_and_go_only_when_asked_for() -> Result<()> {
+    let site = Site::start().await?;
+    let model = site.model("model").await?;
+    let pushed = checkpoints(&model, 2).await?;
+    let upload = async |seed, protocol| {
+        let content = Content::from(noise(seed, MIB));
+        let pointer = content.pointer().await;
+        model.upload(protocol, "main", &pointer, &content).await.map(|_| pointer)
+    };
+    let mut loose = Vec::new();
+    for seed in 10..14 {
+        loose.push(upload(seed, [Protocol::WholeFile, Protocol::Xet][seed as usize % 2]).await?);
+    }
+    let prune = |flags: &[&'static str]| [&KEEP_ONE[..2], flags].concat();
+    let told = site.node.operator.run(&prune(&["--keep-last", "9"])).await?;
+    ensure!(told.contains("4 files of") && told.contains("no commit names"), "{told}");
+    let young = site.run_as(&site.token, &prune(&["--uncommitted", "1h"])).await?;
+    assert_eq!((&young["files"], &young["uncommitted_bytes"]), (&json!([]), &json!(4 * MIB)));
+    let listed = site.node.operator.run(&prune(&["--uncommitted", "0s", "--dry-run"])).await?;
+    ensure!(loose.iter().all(|it| listed.contains(&it.sha256)), "{listed}");
+    assert_eq!(site.exit_code(&prune(&["--uncommitted", "1d", "--standing"])).await?, Some(2));
+
+    // Meanwhile one is committed, one on a branch that goes again, and one is uploaded again.
+    let mut on_the_side = String::new();
+    let writes = async {
+        model.commit("main", &[Edit::Large("late", &loose[0])]).await?;
+        model.create_branch("side", "main").await?;
+        on_the_side = model.commit("side", &[Edit::Large("late", &loose[1])]).await?;
+        model.delete_branch("side").await?;
+        Ok(upload(12, Protocol::WholeFile).await?)
+    };
+    let (gate, all) = (site.node.gates.close("prune-before-tombstones")?, ["--uncommitted", "0s"]);
+    let done = overtake(gate, site.run_as(&site.token, &prune(&all)), writes).await?.0?;
+    assert_eq!(done["files"][0]["sha256"], loose[3].sha256);
+    assert_eq!(done["logical_bytes"], MIB);
+    site.collect_after_every_timeout().await?;
+    assert_eq!(served(&model, &pushed).await?, [0, 1]);
+    ensure_file(&model, "main", "late", &noise(10, MIB)).await?;
+    ensure_file(&model, &on_the_side, "late", &noise(11, MIB)).await?;
+    model.commit("main", &[Edit::Large("again", &loose[2])]).await?;
+
+    ensure!(model.commit("main", &[Edit::Large("taken", &loose[3])]).await.is_err());
+    model.push(Protocol::Xet, "main", "taken", noise(13, MIB)).await?;
+    ensure_file(&model, "main", "taken", &noise(13, MIB)).await?;
+    site.check().await
+}
+
+#[tokio::test]
 async fn a_standing_rule_prunes_new_checkpoints_as_they_age() -> Result<()> {
     let site = Site::with(Node::options().env("TESSERA_PRUNE_INTERVAL", "200ms")).await?;
     let (model, other) = (site.model("model").await?, site.model("other").await?);

@@ -179,7 +179,7 @@ pub fn versions_kept_for_a_deleted_branch() -> [Vec<usize>; 2] {
 /// Prunes, and returns the versions that are left.
 async fn keep_a_week(history: &History, node: &Node) -> Vec<usize> {
     let rule = Retention { keep_last: None, keep_days: NonZeroU32::new(7) };
-    let request = Request { rule, dry_run: false };
+    let request = Request { rule, uncommitted_seconds: None, dry_run: false };
     pruner(node).prune(&node.caller, &history.name, request).await.expect("all is calm");
     Vec::from_iter(history.served().await)
 }
