@@ -12,6 +12,16 @@ pub fn boto3() -> Result<Environment> {
     Environment::new("boto3", &["boto3==1.45.11", "awscli==1.46.3"])
 }
 
+/// Version 2 of that command.
+pub fn aws_2() -> Result<PathBuf> {
+    Ok(conda_forge("awscli", "2.36.47")?.with_file_name("aws"))
+}
+
+/// What the S3 connector for PyTorch makes its requests with. It needs no PyTorch.
+pub fn pytorch_connectors_client() -> Result<Environment> {
+    Environment::new("s3torchconnectorclient", &["s3torchconnectorclient==1.5.0"])
+}
+
 /// s3fs, which needs an older botocore.
 pub fn s3fs() -> Result<Environment> {
     Environment::new("s3fs", &["s3fs==2026.9.0"])
@@ -38,7 +48,9 @@ pub fn minio() -> Result<PathBuf> {
 }
 
 /// A fetch of each.
-pub const FETCHES: [fn() -> Result<()>; 6] = [
+pub const FETCHES: [fn() -> Result<()>; 8] = [
+    || aws_2().map(drop),
+    || pytorch_connectors_client().map(drop),
     || boto3().map(drop),
     || s3fs().map(drop),
     || rclone().map(drop),

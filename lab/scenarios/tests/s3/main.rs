@@ -9,6 +9,7 @@ mod operating;
 mod slow_cells;
 mod takeover;
 mod tampered;
+mod training_tools;
 mod troubled_keys;
 
 use std::path::Path;
