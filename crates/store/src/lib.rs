@@ -79,7 +79,7 @@ pub use hint_holders::{Holder, IsPublic};
 pub use inline_roots::PinnedInlineFiles;
 pub use manifest::Manifest;
 pub use pack::PackRecord;
-pub use parts::{Chosen, Hashed, Part, Parts, StoredPart};
+pub use parts::{Chosen, Hashed, Part, PartId, Parts, StoredPart};
 pub use pin::{Pin, Pinned, UploadId};
 pub use publish::{Intent, Published, Staged};
 pub use purge::{ObservedRoots, Prunes, PurgeKind, Purged, Purges, Returned};

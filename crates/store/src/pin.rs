@@ -8,7 +8,7 @@ use tessera_runtime::{Timestamp, random};
 use crate::{Manifest, Offer, RepositoryId, Result, Store};
 
 /// Groups the pins of one upload.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct UploadId(pub [u8; 16]);
 
 impl UploadId {

@@ -13,7 +13,6 @@ use tessera_metadata::{FormatLevel, Key, MAX_OPERATIONS, Record, Transaction, Ve
 use tessera_runtime::{ErrorKind, Timestamp, fault};
 
 use crate::manifest::Draft;
-use crate::read::Keep;
 use crate::unresponsive_cells::Waiting;
 use crate::upload::{Ending, Secured};
 use crate::{Error, FileHashAlias, Origin, RepositoryId, Result, Root, Store};
@@ -168,7 +167,7 @@ impl Store {
     async fn reads_back_whole(&self, root: &Root) -> Result<bool> {
         for (pack, chunks) in self.needed_chunks(&root.manifest).await? {
             let waiting = Waiting::ForWritableCells;
-            if !self.inspect_pack(&pack, &chunks, waiting, None, Keep::Nothing).await? {
+            if !self.inspect_pack(&pack, &chunks, waiting, None).await? {
                 return Ok(false);
             }
         }

@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tessera_chunking::{Hash, Sha256, Sha256Hasher, TreeHasher, verification_hash};
+use tessera_chunking::{Hash, Sha256, TreeHasher, verification_hash};
 use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS, ManifestBuilder};
 use tessera_metadata::{Key, Transaction, Versioned};
-use tessera_runtime::{background, charge, fault};
+use tessera_runtime::{charge, fault};
 
 use super::excerpt::{Excerpt, Sources};
 use super::inspection::Inspection;
@@ -21,29 +21,21 @@ use super::{FileHashAlias, StoredPin, Upload, VerifiedPrefix};
 use crate::advertise::Novelty;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
-use crate::read::Keep;
 use crate::upload::{Ending, PINS_DROPPED_WITH_A_ROOT, RootSnapshot, Secured};
 use crate::{DeclaredFile, Error, FileId, Origin, Pin, Recent, RepositoryId, Result, Root, Store};
 
+const FILES_AT_ONCE: usize = 8;
+/// Files of up to this length wait for round trips, and for little else.
+const SHORT_FILE_BYTES: u64 = 1 << 20;
+const SHORT_FILES_AT_ONCE: usize = 32;
 const TABLES_AT_ONCE: usize = 32;
 const CHUNKS_BETWEEN_YIELDS: usize = 512;
-const CHUNKS_PER_DIGEST_STEP: usize = 32;
-/// Hashing gives its memory to a waiting file only after so many steps, since it must then restart its read.
-const LEAST_DIGEST_STEPS: u32 = 16;
-/// The most that hashing a file has read and not yet used.
-const READ_BYTES: u64 = 9 << 20;
 /// Each chunk of an excerpt may lie in a run of its own, and finding one run takes this much memory.
 const PART_BYTES: u64 = 192;
 /// The terms that are looked up together reach no further into their packs than this, all told.
 const CHUNKS_AT_ONCE: u32 = 32 << 10;
 /// A manifest's pages are held once as they are built, and twice more while they become a pack.
 const COPIES_OF_MANIFEST: usize = 3;
-
-/// How far the SHA-256 of a file has got, by its repository and file hash. Hashing stops when its
-/// client hangs up, as some do after two minutes, so their next attempt must not start from nothing.
-/// A finished one is kept too, since the rest of its shard may take longer.
-pub(crate) type PartialDigests =
-    quick_cache::sync::Cache<(RepositoryId, Hash), (u64, Sha256Hasher)>;
 
 /// A file, as a client describes it.
 #[derive(Clone, Debug)]
@@ -91,7 +83,7 @@ type Stated = (RootSnapshot, Option<Versioned<FileHashAlias>>);
 
 /// What all the files of one shard are verified against.
 pub(super) struct Shard<'a> {
-    upload: &'a Upload,
+    pub(super) upload: &'a Upload,
     sources: Sources,
     /// For a shard of one file, what was read together with the pins.
     snapshot: Mutex<Option<Stated>>,
@@ -162,17 +154,17 @@ impl Store {
         preview: impl Fn(Sha256, &Root) + Sync,
         stop: impl Future<Output = ()> + Send,
     ) -> Result<Option<Vec<(Sha256, Root)>>> {
-        const FILES_AT_ONCE: usize = 8;
         let sizes: Vec<_> = files.iter().map(|file| (file.size(), file.sha256)).collect();
         self.require_room(upload.repository, &sizes).await?;
+        let are_short = sizes.iter().all(|(size, _)| *size <= SHORT_FILE_BYTES);
+        let at_once = if are_short { SHORT_FILES_AT_ONCE } else { FILES_AT_ONCE };
         let snapshot = async {
             let [only] = files else { return Ok(None) };
             self.read_stated(upload.repository, only).await.map(Some)
         };
         let (pins, snapshot) = futures::try_join!(self.pins_of(upload), snapshot)?;
         let keys = &pins.iter().map(|(key, _)| key.clone()).collect();
-        let mut shard = Shard::new(self, (upload, &pins, keys), files, may_read).await?;
-        shard.inspection.keep = self.keep_for_hashing(sizes.iter().map(|(size, _)| size).sum());
+        let shard = Shard::new(self, (upload, &pins, keys), files, may_read).await?;
         let shard = &Shard { snapshot: snapshot.into(), ..shard };
         let (mut spent, keeps_pins) = self.spent_pins(pins, files).await;
         let (mut verified, mut failure, has_failed) = (Vec::new(), None, AtomicBool::new(false));
@@ -181,7 +173,7 @@ impl Store {
         let mut outcomes = stream::iter(0..files.len())
             .take_while(|_| ready(!has_failed.load(Ordering::Relaxed)))
             .map(|number| self.verify(shard, &files[number], &preview))
-            .buffered(FILES_AT_ONCE)
+            .buffered(at_once)
             .take_until(stop)
             .boxed();
         while let Some(outcome) = outcomes.next().await {
@@ -211,8 +203,9 @@ impl Store {
         }
         let rooted = stream::iter(verified)
             .map(|file| self.commit_file(upload.repository, file, tidying.take()))
-            .buffered(FILES_AT_ONCE);
-        let rooted: Vec<_> = rooted.try_collect().await?;
+            .buffered(at_once);
+        let rooted = Vec::from_iter(rooted.try_collect::<Vec<_>>().await?.into_iter().flatten());
+        self.protect_new(&Vec::from_iter(rooted.iter().map(|(_, root)| root))).await?;
         futures::join!(self.unpin(&spent), self.unpin(&notes));
         if let Some((key, pin)) = &stub {
             // Without it the upload only ends later.
@@ -221,7 +214,7 @@ impl Store {
                 .await
                 .ok();
         }
-        Ok(Some(rooted.into_iter().flatten().collect()))
+        Ok(Some(rooted))
     }
 
     /// Makes one file's root, unless the repository has been deleted.
@@ -235,7 +228,7 @@ impl Store {
         let recent = snapshot.as_ref().and_then(|snapshot| snapshot.recent.as_ref());
         let novelty = Novelty::of(recent.map_or(&Recent::default(), |recent| &recent.value), size);
         let (root, ()) = futures::join!(
-            secured.make_root((&sha256, Origin::User), Ending { snapshot, tidying }),
+            secured.put_root((&sha256, Origin::User), Ending { snapshot, tidying }),
             self.advertise((file, size), samples, novelty)
         );
         match root {
@@ -284,48 +277,38 @@ impl Store {
     /// Finds a file's SHA-256 and reads back its chunks, as far as that has not been done ahead.
     async fn hash_and_inspect(
         &self,
-        Shard { upload, inspection, snapshot, .. }: &Shard<'_>,
+        shard @ Shard { upload, inspection, snapshot, .. }: &Shard<'_>,
         (file, root): (&StatedFile, &Root),
         repeats: u64,
     ) -> Result<(Sha256, RootSnapshot)> {
-        let rest = match &file.prefix {
-            Some(prefix) => Box::pin(prefix.rest_of(self, upload, root)).await?,
+        let prefix = match &file.prefix {
+            Some(prefix) => Box::pin(prefix.end_in(self, upload, root)).await?,
             None => None,
         };
-        let (start, unread) = rest.map(|rest| (rest.start, rest.chunks)).unzip();
-        let digest = async {
-            let repository = upload.repository;
-            let early = snapshot.lock().take();
-            let stated = match early {
-                Some(stated) => stated,
-                None => self.read_stated(repository, file).await?,
-            };
-            match stated {
-                (RootSnapshot { is_deleted: true, .. }, _) => Err(Error::Retired),
-                // This repository has seen the same chunks before.
-                (snapshot, Some(alias)) => Ok((alias.value.sha256, snapshot)),
-                (snapshot, None) => {
-                    let (digests, key) = (&self.0.partial_digests, (repository, root.file_hash));
-                    let starts = digests.get(&key).into_iter().chain(start);
-                    let start = starts.max_by_key(|(offset, _)| *offset).unwrap_or_default();
-                    let note = |so_far| digests.insert(key, so_far);
-                    let hasher =
-                        self.hash_from(upload, (root, root.size), (start, repeats), note).await?;
-                    Ok((hasher.finish(), snapshot))
-                }
-            }
+        let (repository, early) = (upload.repository, snapshot.lock().take());
+        let stated = match early {
+            Some(stated) => stated,
+            None => self.read_stated(repository, file).await?,
         };
-        let read_back = async {
-            match unread {
-                Some(chunks) => inspection.of_chunks(chunks).await,
-                None => inspection.of(root).await,
+        let inspected_bytes = prefix.as_ref().map_or(0, |(bytes, _)| *bytes);
+        match stated {
+            (RootSnapshot { is_deleted: true, .. }, _) => Err(Error::Retired),
+            // This repository has seen the same chunks before.
+            (snapshot, Some(alias)) => {
+                inspection.of(root, inspected_bytes..root.size).await?;
+                Ok((alias.value.sha256, snapshot))
             }
-        };
-        if inspection.keep == Keep::InCache {
-            read_back.await?;
-            return digest.await;
+            (snapshot, None) => {
+                let (digests, key) = (&self.0.partial_digests, (repository, root.file_hash));
+                let starts = digests.get(&key).into_iter().chain(prefix);
+                let start = starts.max_by_key(|(offset, _)| *offset).unwrap_or_default();
+                // An earlier attempt may have hashed other copies of those chunks.
+                let skipped = inspection.of(root, inspected_bytes..start.0);
+                let note = |so_far| digests.insert(key, so_far);
+                let hashing = self.hash_from(shard, (root, root.size), (start, repeats, 1), note);
+                Ok((futures::try_join!(hashing, skipped)?.0.finish(), snapshot))
+            }
         }
-        Ok(futures::try_join!(digest, read_back)?.0)
     }
 
     /// Checks that a file's terms are true, and are the uploader's to name. With its draft comes how
@@ -414,40 +397,6 @@ impl Store {
             });
         }
         Ok((Draft::new(runs, size, file.file_hash, false)?, samples))
-    }
-
-    /// Gives `hasher` a file's bytes from `offset` to `end`, and shows `note` how far it has got.
-    pub(super) async fn hash_from(
-        &self,
-        upload: &Upload,
-        (root, end): (&Root, u64),
-        ((mut offset, mut hasher), repeats): ((u64, Sha256Hasher), u64),
-        note: impl Fn((u64, Sha256Hasher)),
-    ) -> Result<Sha256Hasher> {
-        let payer = self.payer(upload.repository);
-        while offset < end {
-            let bytes = READ_BYTES.min(end - offset);
-            let memory = self.0.verifying.memory(payer, bytes).await;
-            let mut steps = self.read_to_hash(root, offset..end).try_chunks(CHUNKS_PER_DIGEST_STEP);
-            let (mut next, mut taken) = (steps.try_next().await, 0);
-            while let Some(chunks) = next.map_err(|failed| failed.1)? {
-                // The turn ends with the hashing, so a slow object store keeps nobody else waiting.
-                let turn = self.0.verifying.take(payer, repeats).await;
-                offset += chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
-                let hashing = background(move || {
-                    let _turn = turn;
-                    chunks.iter().for_each(|chunk| hasher.update(chunk));
-                    hasher
-                });
-                (hasher, next) = futures::join!(hashing, steps.try_next());
-                note((offset, hasher.clone()));
-                taken += 1;
-                if taken >= LEAST_DIGEST_STEPS && memory.is_wanted_back() {
-                    break;
-                }
-            }
-        }
-        Ok(hasher)
     }
 }
 

@@ -6,6 +6,8 @@
 
 use tessera_runtime::{Budget, Charge, Holder, Pool, Share, background_threads};
 
+use crate::read::SingleReading;
+
 /// A file is repetitive if it is this many times longer than the distinct chunks that it names.
 const MOST_REPEATS: u64 = 16;
 /// Several times the largest charge, so that any file can be verified however little is set.
@@ -36,6 +38,16 @@ impl FairShare {
             Box::pin(charge.grow(bytes)).await;
         }
         charge
+    }
+
+    /// Memory for up to `most` steps at once of a reading of so many `bytes`, and for how many it is.
+    /// Only the first is waited for.
+    pub(crate) async fn steps(&self, payer: Holder, bytes: u64, most: usize) -> (Charge, usize) {
+        let mut charges = SingleReading::memory_of_steps(bytes);
+        let mut memory = self.memory(payer, charges.next().unwrap_or(0)).await;
+        let more =
+            charges.take(most.saturating_sub(1)).take_while(|it| memory.try_grow(*it)).count();
+        (memory, 1 + more)
     }
 
     /// The right to take one step for a file that has `repeats` chunks for each distinct one.

@@ -1,11 +1,14 @@
 //! Reads back the chunks that a shard names and its upload did not send, and those of a copy.
 //!
+//! What has to be hashed is read back on the way ([`SingleReading`]), and the rest pack by pack.
 //! That can take longer than a client waits, and its next attempt may come to another gateway. So
 //! what has been read is marked with empty pins, which any gateway sees and which end with the upload.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_chunking::{Hash, MAX_CHUNK_BYTES, Sha256};
@@ -15,7 +18,7 @@ use tessera_runtime::ErrorKind;
 use tokio::time::Instant;
 
 use super::{Grantee, Upload};
-use crate::read::{Keep, READ_BACK_BYTES};
+use crate::read::{Provide, READ_BACK_BYTES, SingleReading};
 use crate::unresponsive_cells::Waiting;
 use crate::upload::Checked;
 use crate::{Error, FileId, Pin, Pinned, RepositoryId, Result, Root, Store, UploadId};
@@ -71,7 +74,7 @@ pub(super) struct Inspection<'a> {
     /// The keys of the pins that the upload had when the attempt began.
     pins: &'a BTreeSet<Key<Pin>>,
     pub(super) checked: Checked,
-    pub(super) keep: Keep,
+    while_hashing: SingleReading,
     began: Instant,
     marks: Mutex<BTreeSet<Key<Pin>>>,
 }
@@ -86,23 +89,49 @@ impl<'a> Inspection<'a> {
             reader,
             pins,
             checked: Checked::default(),
-            keep: Keep::Nothing,
+            while_hashing: SingleReading::default(),
             began: Instant::now(),
             marks: Mutex::default(),
         }
     }
 
-    /// The digest may come from caches. If a pack fails, the client's next upload sends its bytes.
-    pub(super) async fn of(&self, root: &Root) -> Result<()> {
-        if !self.store.0.settings.inspect_reused {
-            return Ok(());
-        }
-        self.of_packs(self.store.listed_chunks(&root.manifest).await?).await
+    /// The bytes of a file in `range`, which need no other inspection. So many steps are read `at_once`.
+    pub(super) fn read<'b>(
+        &'b self,
+        file: (&'b Root, Range<u64>),
+        at_once: usize,
+    ) -> impl Stream<Item = Result<Vec<Bytes>>> + Unpin + 'b {
+        let provide =
+            |pack: &Hash| match self.store.0.settings.inspect_reused && !self.was_sent(pack) {
+                true => Provide::ReadBack(self.store.checked_table(pack, &self.checked)),
+                false => Provide::AnyWay,
+            };
+        self.while_hashing.read(self.store, file, at_once, provide)
     }
 
-    /// The same for part of a file.
-    pub(super) async fn of_chunks(&self, chunks: BTreeMap<Hash, ChunkSet>) -> Result<()> {
-        if self.store.0.settings.inspect_reused { self.of_packs(chunks).await } else { Ok(()) }
+    /// Reads back the chunks that overlap `range`. If a pack fails, the client's next upload sends its bytes.
+    pub(super) async fn of(&self, root: &Root, range: Range<u64>) -> Result<()> {
+        if !self.store.0.settings.inspect_reused || range.is_empty() {
+            return Ok(());
+        }
+        if range == (0..root.size) {
+            return self.of_packs(self.store.listed_chunks(&root.manifest).await?).await;
+        }
+        let (mut offset, mut chunks) = (0, BTreeMap::<_, ChunkSet>::new());
+        let listing = self.store.visit_chunks(&root.manifest, |pack, number, entry| {
+            let start = offset;
+            offset += u64::from(entry.plain_bytes);
+            if start < range.end && offset > range.start {
+                chunks.entry(pack).or_default().insert(number);
+            }
+        });
+        listing.await?;
+        self.of_packs(chunks).await
+    }
+
+    /// A pack that the upload has sent was read back then.
+    fn was_sent(&self, pack: &Hash) -> bool {
+        self.pins.contains(&self.upload.pin_key(pack.as_bytes()))
     }
 
     /// Hands the duty of dropping this attempt's marks to the caller.
@@ -131,18 +160,14 @@ impl<'a> Inspection<'a> {
         let Self { store, upload, pins, .. } = self;
         let label = postcard::to_extend(&("read back", pack, &chunks), Vec::new());
         let mark = upload.pin_key(Sha256::of(&label.expect("these serialize")).as_bytes());
-        // A pack that the upload has sent was read back then.
-        if pins.contains(&upload.pin_key(pack.as_bytes())) || pins.contains(&mark) {
+        if self.was_sent(&pack) || pins.contains(&mark) {
             return Ok(());
         }
         // Each chunk may be read with a gap as long as itself.
         let bytes = READ_BACK_BYTES.min((2 * chunks.len() * MAX_CHUNK_BYTES) as u64);
         let memory = store.0.verifying.memory(store.payer(self.reader), bytes).await;
         let current = store.checked_table(&pack, &self.checked);
-        if !store
-            .inspect_pack(&pack, &chunks, Waiting::ForWritableCells, current, self.keep)
-            .await?
-        {
+        if !store.inspect_pack(&pack, &chunks, Waiting::ForWritableCells, current).await? {
             return Err(Error::damaged(&pack, "it does not read back"));
         }
         drop(memory);

@@ -13,7 +13,6 @@ use std::ops::Range;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Prefix, Sha256Hasher};
-use tessera_formats::ChunkSet;
 use tessera_metadata::FormatLevel;
 
 use super::accept::Shard;
@@ -35,14 +34,6 @@ pub struct VerifiedPrefix {
     places: Hash,
     /// The state of the SHA-256 after them.
     hasher: Vec<u8>,
-}
-
-/// The hashing and reading back that are left to do for a file.
-pub(super) struct Rest {
-    /// Where its SHA-256 goes on from.
-    pub(super) start: (u64, Sha256Hasher),
-    /// What has yet to be read back.
-    pub(super) chunks: BTreeMap<Hash, ChunkSet>,
 }
 
 #[tessera_runtime::boxed]
@@ -81,11 +72,10 @@ impl VerifiedPrefix {
         let outcome = futures::try_join!(
             hash_in_parts(
                 store,
-                upload,
+                &shard,
                 (&root, repeats),
                 part_starts(start..bytes, hasher, states)
             ),
-            shard.inspection.of(&root),
             store.visit_chunks(&root.manifest, |pack, number, _| add(&mut places, pack, number)),
         );
         if let Some(secured) = secured {
@@ -95,26 +85,23 @@ impl VerifiedPrefix {
         Ok(Self { upload: (upload.repository, upload.id), bytes, places, hasher })
     }
 
-    /// What is left to do for `root`, if that begins with this prefix.
-    pub(super) async fn rest_of(
+    /// Where hashing and reading back go on from in `root`, if that begins with this prefix.
+    pub(super) async fn end_in(
         &self,
         store: &Store,
         upload: &Upload,
         root: &Root,
-    ) -> Result<Option<Rest>> {
+    ) -> Result<Option<(u64, Sha256Hasher)>> {
         let Some(hasher) = self.hasher_for(upload) else { return Ok(None) };
-        let (mut bytes, mut places, mut chunks) = (0, Hash::default(), BTreeMap::new());
+        let (mut bytes, mut places) = (0, Hash::default());
         let listing = store.visit_chunks(&root.manifest, |pack, number, entry| {
             if bytes < self.bytes {
                 add(&mut places, pack, number);
                 bytes += u64::from(entry.plain_bytes);
-            } else {
-                chunks.entry(pack).or_insert_with(ChunkSet::new).insert(number);
             }
         });
         listing.await?;
-        let is_its_start = (bytes, places) == (self.bytes, self.places);
-        Ok(is_its_start.then_some(Rest { start: (bytes, hasher), chunks }))
+        Ok(((bytes, places) == (self.bytes, self.places)).then_some((bytes, hasher)))
     }
 
     fn hasher_for(&self, upload: &Upload) -> Option<Sha256Hasher> {
@@ -139,13 +126,13 @@ fn part_starts(
 /// One SHA-256 is no faster than the client's, and so would never catch up with it.
 async fn hash_in_parts(
     store: &Store,
-    upload: &Upload,
+    shard: &Shard<'_>,
     (root, repeats): (&Root, u64),
     starts: Vec<(u64, Sha256Hasher)>,
 ) -> Result<Sha256Hasher> {
     let hash = |part: usize, from: Sha256Hasher| {
         let end = starts.get(part + 1).map_or(root.size, |(offset, _)| *offset);
-        store.hash_from(upload, (root, end), ((starts[part].0, from), repeats), |_| ())
+        store.hash_from(shard, (root, end), ((starts[part].0, from), repeats, starts.len()), |_| ())
     };
     let hashed =
         try_join_all((0..starts.len()).map(|part| hash(part, starts[part].1.clone()))).await?;

@@ -2,37 +2,32 @@
 //!
 //! A part whose predecessor is hashed when it begins is hashed as it streams in. Any other is read
 //! back by whoever finds that its turn has come. Each writes its record before it looks at its
-//! neighbour's, so one of the two goes on. The next few parts are fetched while one is hashed.
+//! neighbour's, so one of the two goes on. The next few parts are read while one is hashed.
 //!
 //! Invariant (saved): a digest names exactly the parts whose bytes it has seen, and is used only for
 //! those. So a part that is sent again, or left out, can cost time, but cannot give a wrong hash.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256Hasher};
 use tessera_metadata::Versioned;
-use tessera_runtime::phase::inherit;
 use tessera_runtime::{background, fault};
-use tokio_util::task::AbortOnDropHandle;
 
-use super::{Part, Parts};
-use crate::Result;
+use super::{Part, PartId, Parts};
+use crate::read::SingleReading;
+use crate::{Error, Result};
 
 /// If hashing is this far behind, a part's sender waits for it, so that little is left at the end.
 const LONGEST_BACKLOG_BYTES: u64 = 512 << 20;
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
-const PIECES_PER_TURN: usize = 64;
-/// Each of these parts holds a batch of 512 KiB at most. Up to 8 MiB more of it waits in the cache,
-/// out of the room that all streams share there.
-const PARTS_READ_AT_ONCE: usize = 8;
-
-/// A part's bytes, whose first are on their way whether or not anyone waits for them.
-type Reading = AbortOnDropHandle<BoxStream<'static, Result<Bytes>>>;
+/// Memory is given back after so many parts.
+const PARTS_PER_ROUND: usize = 64;
+const TABLES_AT_ONCE: usize = 32;
+/// With 30 ms to the bucket, these bring about 550 MB/s. The end of a part counts as one.
+const STEPS_AT_ONCE: usize = 12;
 
 /// The state of the SHA-256 after some parts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,7 +57,7 @@ impl Digest {
     }
 
     /// The digest once `hasher` has gone on from this one, over the part with this `id`.
-    pub(super) fn then(&self, id: [u8; 16], size: u64, hasher: &Sha256Hasher) -> Self {
+    pub(super) fn then(&self, id: PartId, size: u64, hasher: &Sha256Hasher) -> Self {
         Self { parts: followed_by(self.parts, id), bytes: self.bytes + size, state: hasher.state() }
     }
 
@@ -78,7 +73,7 @@ impl Digest {
 }
 
 /// What stands for some `parts` and then the one with this `id`.
-fn followed_by(parts: Hash, id: [u8; 16]) -> Hash {
+fn followed_by(parts: Hash, id: PartId) -> Hash {
     Hash::of_chunk(&[&parts.0[..], &id].concat())
 }
 
@@ -127,63 +122,53 @@ impl Parts {
         mut digest: Digest,
         parts: BoxStream<'_, Result<Versioned<Part>>>,
     ) -> Result<Digest> {
+        let mut rounds = parts.try_chunks(PARTS_PER_ROUND);
+        while let Some(parts) = rounds.try_next().await.map_err(|failed| failed.1)? {
+            digest = self.digest_after(digest, &parts).await?;
+        }
+        Ok(digest)
+    }
+
+    /// The same for a few parts. The digest after each one that is read is saved in its record.
+    async fn digest_after(&self, mut digest: Digest, parts: &[Versioned<Part>]) -> Result<Digest> {
         // Their ids alone tell which parts must be read, before the earlier ones are hashed.
-        let (mut parts, mut ahead, mut seen) = (parts.fuse(), VecDeque::new(), digest.parts);
-        loop {
-            while ahead.len() < PARTS_READ_AT_ONCE
-                && let Some(part) = parts.try_next().await?
-            {
-                seen = followed_by(seen, part.value.id);
-                let saved = Digest::saved_for(seen, &part.value).cloned();
-                let source = saved.ok_or_else(|| self.begin_to_read(&part.value));
-                ahead.push_back((part, source));
-            }
-            digest = match ahead.pop_front() {
-                None => return Ok(digest),
-                Some((_, Ok(saved))) => saved,
-                Some((part, Err(reading))) => self.digest_after(&digest, &part, reading).await?,
-            };
-        }
-    }
+        let saved = Vec::from_iter(parts.iter().scan(digest.parts, |seen, part| {
+            *seen = followed_by(*seen, part.value.id);
+            Some(Digest::saved_for(*seen, &part.value))
+        }));
+        let unsaved = parts.iter().zip(&saved).filter(|(_, saved)| saved.is_none());
+        let (store, unread) = (&self.store, Vec::from_iter(unsaved.map(|(it, _)| &it.value)));
+        let tables = Vec::from_iter(unread.iter().map(|part| part.open_tables(store)));
+        stream::iter(tables).buffer_unordered(TABLES_AT_ONCE).try_collect::<()>().await?;
 
-    fn begin_to_read(&self, part: &Part) -> Reading {
-        let pieces = self.store.read(&part.root, part.span());
-        AbortOnDropHandle::new(tokio::spawn(inherit(async move {
-            let (first, rest) = pieces.into_future().await;
-            match first {
-                Some(first) => stream::iter([first]).chain(rest).boxed(),
-                None => stream::empty().boxed(),
+        let (payer, bytes) =
+            (store.payer(self.repository), unread.iter().map(|it| it.size()).sum());
+        let (_memory, at_once) = store.0.verifying.steps(payer, bytes, STEPS_AT_ONCE).await;
+        let steps = Vec::from_iter(unread.iter().map(|part| {
+            let steps = SingleReading::uninspected_steps(store, &part.root, part.span());
+            let end = stream::iter([Ok::<_, Error>(future::ok(None).boxed())]);
+            steps.map_ok(|step| step.map_ok(Some).boxed()).chain(end).boxed()
+        }));
+        let mut steps = stream::iter(steps).flatten().try_buffered(at_once).boxed();
+        for (Versioned { value: part, version }, saved) in parts.iter().zip(saved) {
+            if let Some(saved) = saved {
+                digest = saved.clone();
+                continue;
             }
-        })))
-    }
-
-    /// The digest of `before` and then `part`, which is saved in the part's record.
-    async fn digest_after(
-        &self,
-        before: &Digest,
-        Versioned { value: part, version }: &Versioned<Part>,
-        reading: Reading,
-    ) -> Result<Digest> {
-        fault::gate("part-before-hashing").await;
-        let mut hasher = before.hasher().expect("only a digest that can be read is built on");
-        let pieces = match reading.await {
-            Ok(pieces) => pieces,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down.
-            Err(_) => future::pending().await,
-        };
-        let mut batches = pieces.ready_chunks(PIECES_PER_TURN);
-        while let Some(pieces) = batches.next().await {
-            let pieces = pieces.into_iter().collect::<Result<Vec<_>>>()?;
-            hasher = background(move || {
-                pieces.iter().for_each(|piece| hasher.update(piece));
-                hasher
-            })
-            .await;
+            fault::gate("part-before-hashing").await;
+            let mut hasher = digest.hasher().expect("only a digest that can be read is built on");
+            while let Some(pieces) = steps.try_next().await?.expect("each part has its end") {
+                hasher = background(move || {
+                    pieces.iter().for_each(|piece| hasher.update(piece));
+                    hasher
+                })
+                .await;
+            }
+            store.0.metrics.read_bytes.inc_by(part.size());
+            digest = digest.then(part.id, part.size(), &hasher);
+            let hashed = Part { digest: Some(digest.clone()), ..part.clone() };
+            store.metadata().put_if(&self.key(part.number), Some(*version), &hashed).await.ok();
         }
-        let digest = before.then(part.id, part.size(), &hasher);
-        let hashed = Part { digest: Some(digest.clone()), ..part.clone() };
-        self.store.metadata().put_if(&self.key(part.number), Some(*version), &hashed).await.ok();
         Ok(digest)
     }
 }

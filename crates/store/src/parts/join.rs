@@ -10,7 +10,7 @@ use tessera_runtime::charge;
 
 use super::digest::Digest;
 use super::ends::{End, Listing};
-use super::{Part, Parts};
+use super::{Part, PartId, Parts};
 use crate::advertise::Novelty;
 use crate::hint::{Samples, Source};
 use crate::manifest::Draft;
@@ -30,6 +30,13 @@ pub struct Chosen(Vec<Versioned<Part>>);
 pub struct Hashed {
     parts: Vec<Part>,
     sha256: Sha256,
+}
+
+impl Hashed {
+    /// Those of its parts, in order.
+    pub fn ids(&self) -> Vec<PartId> {
+        self.parts.iter().map(Part::id).collect()
+    }
 }
 
 #[tessera_runtime::boxed]
@@ -99,10 +106,7 @@ impl Parts {
         let begins_with_a_remnant = matches!(ends.first(), Some([End::Replaced(_), _]));
         let has_room = parts.iter().all(|part| !part.lacks_room);
         let with_tables = parts.into_iter().zip(ends).map(|(part, ends)| async move {
-            for pack in store.listed_chunks(&part.root.manifest).await?.keys() {
-                store.open_pack(pack).await?;
-            }
-            Ok::<_, Error>((part, ends))
+            part.open_tables(store).await.map(|()| (part, ends))
         });
         let mut parts = stream::iter(with_tables).buffered(PARTS_AT_ONCE).boxed();
         let (mut runs, mut tree) = (ManifestBuilder::new(), TreeHasher::new());

@@ -17,6 +17,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
@@ -33,6 +34,9 @@ use crate::{
 /// Twice as many parts as usual clients send at once, so that one of them has probably been stored.
 const NEIGHBOURS: u32 = 32;
 
+/// Tells a part from any other that was sent under its number.
+pub type PartId = [u8; 16];
+
 /// One stored part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
@@ -42,8 +46,7 @@ pub struct Part {
     pub label: Vec<u8>,
     /// Its chunks, as if they were a file.
     root: Root,
-    /// Tells it from any other that was sent under its number.
-    id: [u8; 16],
+    id: PartId,
     /// The files in which it looked for its chunks.
     sources: Vec<FileId>,
     digest: Option<Digest>,
@@ -65,10 +68,28 @@ impl Part {
         self.span().end - self.span().start
     }
 
+    /// Brings the tables of its packs into the cache.
+    async fn open_tables(&self, store: &Store) -> Result<()> {
+        for pack in store.listed_chunks(&self.root.manifest).await?.keys() {
+            store.open_pack(pack).await?;
+        }
+        Ok(())
+    }
+
     /// Where its bytes lie among those of its chunks.
     fn span(&self) -> Range<u64> {
         let [before, after] = self.overhangs.map(|end| end.map_or(0, |it| it.outside_bytes));
         before..self.root.size - after
+    }
+
+    /// Its id.
+    pub fn id(&self) -> PartId {
+        self.id
+    }
+
+    /// Its bytes.
+    pub fn read(&self, store: &Store) -> BoxStream<'static, Result<Bytes>> {
+        store.read(&self.root, self.span())
     }
 
     /// Where its chunks are.
@@ -122,6 +143,11 @@ impl Parts {
     /// The upload with this id.
     pub fn new(store: &Store, repository: RepositoryId, upload: UploadId) -> Self {
         Self { store: store.clone(), repository, upload }
+    }
+
+    /// Its id.
+    pub fn id(&self) -> UploadId {
+        self.upload
     }
 
     /// Makes `transaction` open the upload.

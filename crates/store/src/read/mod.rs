@@ -26,6 +26,7 @@ mod prefetch;
 mod readahead_limit;
 pub(crate) mod reader;
 mod samples;
+mod single;
 mod together;
 pub(crate) mod whole;
 
@@ -53,13 +54,14 @@ use self::deadlines::Timetable;
 use self::fetch::{Fetching, Interest};
 pub use self::form::Form;
 use self::guess::Guess;
-pub(crate) use self::inspect::{Keep, PackReading, READ_BACK_BYTES};
+pub(crate) use self::inspect::{PackReading, READ_BACK_BYTES};
 pub(crate) use self::located_tables::LocatedPack;
 pub use self::locations::Locations;
 pub(crate) use self::open::OpenPack;
 use self::open::{OpenPacks, Route};
 use self::plan::Piece;
 pub use self::reader::PackReader;
+pub(crate) use self::single::{Provide, SingleReading};
 pub use self::whole::UnreadablePack;
 use crate::{Error, Manifest, Result, Root, Settings, Store};
 
@@ -117,33 +119,7 @@ impl Store {
     ) -> BoxStream<'static, Result<Frame>> {
         // A keeper gathers a whole fetch before it sends any, so each takes twice as long.
         let is_shared = is_crowded.as_ref().is_some_and(|it| it.load(Ordering::Relaxed));
-        let ahead_bytes = if is_shared { 2 * self.0.reading.read_ahead_bytes } else { 0 };
-        self.read_with(root, range, form, is_crowded, ahead_bytes)
-    }
-
-    /// A range of a file, for a hash of it. A hash takes bytes faster than a download's read-ahead
-    /// brings them, so for a large file this reads further ahead.
-    pub(crate) fn read_to_hash(
-        &self,
-        root: &Root,
-        range: Range<u64>,
-    ) -> BoxStream<'static, Result<Bytes>> {
-        const LARGE_FILE_BYTES: u64 = 1 << 30;
-        const FAR_AHEAD_BYTES: u64 = 64 << 20;
-        let wanted = if root.size < LARGE_FILE_BYTES { 0 } else { FAR_AHEAD_BYTES };
-        let ahead_bytes = wanted.min(self.0.reading.waiting_room_bytes / 4);
-        let frames = self.read_with(root, range, Form::Plain, None, ahead_bytes);
-        frames.map_ok(|frame| frame.bytes).boxed()
-    }
-
-    fn read_with(
-        &self,
-        root: &Root,
-        range: Range<u64>,
-        form: Form,
-        is_crowded: Option<Arc<AtomicBool>>,
-        least_ahead_bytes: u64,
-    ) -> BoxStream<'static, Result<Frame>> {
+        let least_ahead_bytes = if is_shared { 2 * self.0.reading.read_ahead_bytes } else { 0 };
         assert!(range.start <= range.end && range.end <= root.size, "{range:?} of {}", root.size);
         if let Manifest::Embedded(bytes) = &root.manifest {
             let bytes = bytes.slice(range.start as usize..range.end as usize);

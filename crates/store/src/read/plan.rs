@@ -17,6 +17,7 @@ pub(super) const MAX_PIECES: usize = 1024;
 pub(super) const MAX_PACKS: usize = 32;
 
 /// Some or all of one chunk.
+#[derive(Clone)]
 pub(crate) struct Piece {
     pub(crate) pack: Arc<OpenPack>,
     pub(crate) number: u32,

@@ -12,7 +12,7 @@ use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
 use tessera_formats::{ChunkSet, Entry, Error, Pack, Table};
 use tessera_runtime::{Buffer, background};
 
-use super::{Form, Keep};
+use super::Form;
 
 /// These decode in a quarter of a millisecond, so it is done in place.
 const CHUNKS_PER_TURN: usize = 8;
@@ -73,16 +73,16 @@ impl PackReader {
         entries
     }
 
-    /// Fails unless every chunk passes its checksum. Returns those that the cache is to `keep`.
-    pub(super) async fn read_back(self, keep: Keep) -> Result<Vec<(Hash, Bytes)>, Error> {
+    /// Fails unless every chunk passes its checksum. If it `keeps` them, it returns their plain bytes.
+    pub(super) async fn read_back(self, keeps: bool) -> Result<Vec<(Hash, Bytes)>, Error> {
         background(move || {
             let (mut scratch, mut kept) = (Buffer::new(MAX_CHUNK_BYTES), Vec::new());
             for Fetched { entry, stored, .. } in self.chunks {
-                match keep {
-                    Keep::Nothing => {
+                match keeps {
+                    true => kept.push((entry.hash, Form::Plain.keep(&entry, &stored)?)),
+                    false => {
                         entry.decode_into(&stored, &mut scratch[..entry.plain_bytes as usize])?
                     }
-                    Keep::InCache => kept.push((entry.hash, Form::Plain.keep(&entry, &stored)?)),
                 }
             }
             Ok(kept)

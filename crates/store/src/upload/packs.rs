@@ -15,7 +15,6 @@ use super::UploadRecords;
 use crate::manifest::Draft;
 use crate::provenance::Provenance;
 use crate::publish::Announced;
-use crate::read::Keep;
 use crate::unresponsive_cells::Waiting;
 use crate::{Error, PackRecord, Published, Result};
 
@@ -53,13 +52,8 @@ impl UploadRecords {
                     if let Rescue::TooLate(_) = rescue.await? {
                         return Err(Error::Gone { pack: *pack });
                     }
-                    let inspection = self.store.inspect_pack(
-                        pack,
-                        chunks,
-                        Waiting::ForWritableCells,
-                        None,
-                        Keep::Nothing,
-                    );
+                    let inspection =
+                        self.store.inspect_pack(pack, chunks, Waiting::ForWritableCells, None);
                     match despite_damage && !Box::pin(inspection).await? {
                         true => Err(Error::damaged(pack, "it does not read back")),
                         false => Ok(()),

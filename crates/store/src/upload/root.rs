@@ -82,6 +82,20 @@ impl Store {
     pub async fn exclude_clones(&self) -> Result<()> {
         self.patiently(|| self.metadata().exclude_clones()).await
     }
+
+    /// The same for `roots` that have just been [put](Secured::put_root).
+    pub(crate) async fn protect_new(&self, roots: &[&Root]) -> Result<()> {
+        if roots.iter().all(|root| root.manifest.is_embedded()) {
+            return Ok(());
+        }
+        // The roots stand, so a caller that started again could undo a later purge.
+        match self.exclude_clones().await {
+            Err(error) if error.kind() == ErrorKind::Retry => {
+                Err(tessera_metadata::Error::Unsettled.into())
+            }
+            excluded => excluded,
+        }
+    }
 }
 
 #[tessera_runtime::boxed]
@@ -90,7 +104,14 @@ impl Secured {
     ///
     /// If the file has a root already, that one is kept and returned, unless it needs healing. If a
     /// pin has gone, the file is secured again, since its chunks may well be there still.
-    pub(crate) async fn make_root(
+    pub(crate) async fn make_root(self, file: (&Sha256, Origin), ending: Ending) -> Result<Root> {
+        let store = self.upload.store.clone();
+        let root = self.put_root(file, ending).await?;
+        store.protect_new(&[&root]).await.map(|()| root)
+    }
+
+    /// The same, for one of many roots that will be [protected](Store::protect_new) together.
+    pub(crate) async fn put_root(
         self,
         (sha256, origin): (&Sha256, Origin),
         ending: Ending,
@@ -105,16 +126,7 @@ impl Secured {
                     if let Some(tidying) = ending.into_inner().tidying.filter(|it| !it.is_empty()) {
                         store.commit(tidying).await.ok();
                     }
-                    if root.manifest.is_embedded() {
-                        return Ok(root);
-                    }
-                    // The root stands, so a caller that started again could undo a later purge.
-                    return match store.exclude_clones().await {
-                        Err(error) if error.kind() == ErrorKind::Retry => {
-                            Err(tessera_metadata::Error::Unsettled.into())
-                        }
-                        excluded => excluded.map(|()| root),
-                    };
+                    return Ok(root);
                 }
                 Err(error) => {
                     let (root, is_a_copy) = (secured.root.clone(), secured.is_a_copy);

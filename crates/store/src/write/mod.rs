@@ -40,6 +40,7 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tessera_chunking::{Sha256, Sha256Hasher, TreeHasher};
 use tessera_formats::ChunkSet;
 use tessera_metadata::Transaction;
+use tessera_runtime::Buffer;
 use tokio::sync::mpsc;
 
 use self::concurrent_imports::ConcurrentImports;
@@ -375,6 +376,8 @@ struct Writer<'a> {
     inherited_chunks: Option<InheritedChunks>,
     /// Present for a part.
     seams: Option<PartBoundaries>,
+    /// Whether the chunks go to the cache, because they are about to be read again for the SHA-256.
+    is_hashed_later: bool,
     size: u64,
     offset: u64,
 }
@@ -401,6 +404,7 @@ impl<'a> Writer<'a> {
             samples: Samples::of_file(size),
             inherited_chunks: None,
             seams: None,
+            is_hashed_later: false,
             size,
             offset: 0,
         }
@@ -441,6 +445,9 @@ impl<'a> Writer<'a> {
         if let Some(seams) = &mut self.seams {
             let sources = self.finder.learned();
             seams.mend(self.store, &mut window, sources, &self.known).boxed().await;
+        }
+        for Chunk { hash, plain } in window.iter().filter(|_| self.is_hashed_later) {
+            self.store.0.reading.chunks.insert(*hash, Buffer::copy_of(plain));
         }
         self.follow_others(&window).await?;
         if let Some(inspector) = &mut self.inspector {

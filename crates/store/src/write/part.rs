@@ -43,6 +43,7 @@ pub(crate) async fn write_part(
     let stored = Stored::default();
     let mut writer = Writer::new(store, records, &stored, (guess.reach_bytes, Origin::User), None);
     (writer.offset, writer.seams) = (guess.offset, Some(PartBoundaries::new(size)));
+    writer.is_hashed_later = hasher.is_none();
     writer.finder.begin_at(guess, &mut writer.known).await?;
     let (chunks, cut) = mpsc::channel(cut::MAX_BLOCKS_AHEAD);
     let (hasher, ()) = futures::try_join!(

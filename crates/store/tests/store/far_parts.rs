@@ -1,62 +1,26 @@
 //! Parts that must be fetched back from a far bucket to be hashed, in virtual time.
 
 use std::convert::Infallible;
-use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
+use futures::stream;
 use tessera_chunking::Sha256;
-use tessera_metadata::Metadata;
-use tessera_objects::{Bucket, MemoryBucket, Objects, Owner, Payload, Result};
-use tessera_store::{Error, Parts, Settings, Store, UploadId};
+use tessera_store::{Error, Parts, Settings, UploadId};
 use tokio::time::{Instant, sleep};
 
+use crate::faulty::on_one_cell;
 use crate::fixture::{MIB, cold, noise, repository};
 
 const ROUND_TRIP: Duration = Duration::from_millis(30);
 const PARTS: usize = 32;
 
-#[derive(Default)]
-struct Far {
-    bucket: MemoryBucket,
-    sent_bytes: AtomicUsize,
-}
-
-#[tessera_runtime::boxed]
-impl Bucket for Far {
-    async fn put(&self, name: &str, payload: Payload) -> Result<()> {
-        self.bucket.put(name, payload).await
-    }
-
-    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        sleep(ROUND_TRIP).await;
-        let bytes = self.bucket.get(name, range).await?;
-        self.sent_bytes.fetch_add(bytes.len(), Relaxed);
-        Ok(bytes)
-    }
-
-    async fn stamp(&self, name: &str) -> Result<String> {
-        self.bucket.stamp(name).await
-    }
-
-    async fn delete(&self, name: &str) -> Result<()> {
-        self.bucket.delete(name).await
-    }
-
-    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
-        self.bucket.list(prefix)
-    }
-}
-
 /// Sends parts by their numbers, the last through a node that has nothing in its caches. Returns how
 /// many round trips that one and the hash took, and how many bytes were fetched meanwhile.
 async fn hash_after(sent: Vec<(u32, u64)>) -> (u32, usize) {
-    let cell = Arc::<Far>::default();
-    let objects = Objects::new(Owner::default(), vec![cell.clone()]);
-    let store = Store::new(Metadata::in_memory(4), objects, Settings::default());
+    let (cell, store) = on_one_cell(Settings::default());
+    *cell.each_get_takes.lock() = ROUND_TRIP;
     let (repository, upload) = (repository("ada"), UploadId::random());
     let (mut parts, mut start) = (Parts::new(&store, repository, upload), Instant::now());
     parts.open().await.unwrap();

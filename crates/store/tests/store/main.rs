@@ -7,6 +7,7 @@ mod damage;
 mod deduplication;
 mod earlier_checks;
 mod far_parts;
+mod faulty;
 mod fingerprints;
 mod fixture;
 mod glances;

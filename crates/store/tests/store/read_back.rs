@@ -1,25 +1,25 @@
 //! Nothing is acknowledged on chunks that were not read back, and reading back holds no upload up.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
-use parking_lot::Mutex;
+use futures::stream;
 use tessera_chunking::Hash;
 use tessera_metadata::{Metadata, Transaction};
-use tessera_objects::{Bucket, Cell, Layout, MemoryBucket, Objects, Owner, Payload, Result};
+use tessera_objects::{Cell, Layout, Objects, Owner};
 use tessera_runtime::simulation::{self, Simulation};
 use tessera_store::{
     CountedRoots, Origin, PackRecord, Pin, Pinned, Recount, RepositoryId, Root, Settings,
-    StatedFile, Store, Upload, UploadId, WriteOptions,
+    StatedFile, Store, Upload, UploadId, VerifiedPrefix, WriteOptions,
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::chunked::{chunks, stated, tree, upload};
 use crate::damage::flip;
+use crate::faulty::{Faulty, Harm, on_one_cell};
 use crate::fixture::{
     MIB, assert_reads, claim, cold, edited, noise, read, records, repository, store, write,
     write_as,
@@ -27,62 +27,6 @@ use crate::fixture::{
 
 /// Less than git-lfs waits for an answer.
 const CLIENTS_PATIENCE: Duration = Duration::from_secs(25);
-
-/// What a bucket keeps of an object that it has acknowledged.
-type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
-
-#[derive(Default)]
-struct Faulty {
-    bucket: MemoryBucket,
-    next_put: Mutex<Option<Harm>>,
-    each_get_takes: Mutex<Duration>,
-    down_until: Mutex<Option<Instant>>,
-    failing: Mutex<Option<String>>,
-}
-
-#[tessera_runtime::boxed]
-impl Bucket for Faulty {
-    async fn put(&self, name: &str, payload: Payload) -> Result<()> {
-        let harm = self.next_put.lock().take().unwrap_or(Some);
-        match harm(Bytes::from(payload).into()) {
-            Some(kept) => self.bucket.put(name, kept.into()).await,
-            None => Ok(()),
-        }
-    }
-
-    async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        if self.failing.lock().as_deref() == Some(name) {
-            return Err(tessera_objects::Error::Unavailable { cause: "an internal error".into() });
-        }
-        let down_until = *self.down_until.lock();
-        if let Some(end) = down_until {
-            sleep_until(end).await;
-        }
-        let delay = *self.each_get_takes.lock();
-        if !delay.is_zero() {
-            sleep(delay).await;
-        }
-        self.bucket.get(name, range).await
-    }
-
-    async fn stamp(&self, name: &str) -> Result<String> {
-        self.bucket.stamp(name).await
-    }
-
-    async fn delete(&self, name: &str) -> Result<()> {
-        self.bucket.delete(name).await
-    }
-
-    fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
-        self.bucket.list(prefix)
-    }
-}
-
-fn on_one_cell(settings: Settings) -> (Arc<Faulty>, Store) {
-    let bucket = Arc::new(Faulty::default());
-    let objects = Objects::new(Owner::default(), vec![bucket.clone()]);
-    (bucket, Store::new(Metadata::in_memory(4), objects, settings))
-}
 
 /// A node that writes to a sound cell and has read `file`, which lies in one that it can freeze.
 async fn beside_an_old_cell(owner: RepositoryId, file: &[u8]) -> (Store, impl Fn() + use<>) {
@@ -121,18 +65,45 @@ async fn shard_of_offered(store: &Store, upload: &Upload, file: &[u8]) -> [State
     [stated(offered[0].hash, 1, &chunks[1..])]
 }
 
-#[tokio::test]
-async fn a_shard_that_fits_in_the_cache_is_hashed_from_the_chunks_that_were_read_back() {
-    for (cache_bytes, is_fetched_again) in [(64 << 20, false), (16 << 20, true)] {
-        let (store, owner, file) = (store(), repository("a"), noise(1, 4 * MIB));
-        write(&store, owner, &file).await;
-        let (node, upload) =
-            (store.reopen(Settings { cache_bytes, ..inspecting() }), upload(owner, 1));
-        let shard = shard_of_offered(&node, &upload, &file).await;
-        let (sha256, _) = node.accept(&upload, &shard, async |_| false).await.unwrap().remove(0);
-        assert_eq!(Some(sha256), claim(&file[chunks(&file)[0].len()..]).sha256);
-        assert_eq!(node.missed_bytes() > 0, is_fetched_again);
+#[tokio::test(start_paused = true)]
+async fn reused_chunks_are_fetched_once_and_side_by_side_for_their_hash_and_their_inspection() {
+    let (_thread, round_trip) = (on_this_thread(), Duration::from_millis(30));
+    let (bucket, store) = on_one_cell(inspecting());
+    let (owner, file) = (repository("a"), noise(1, 40 * MIB));
+    write(&store, owner, &file).await;
+    let chunks = chunks(&file);
+    for (skipped, has_prefix) in [(1, false), (2, true)] {
+        let node = store.reopen(Settings { cache_bytes: MIB as u64, ..inspecting() });
+        let upload = Upload { id: UploadId::random(), ..upload(owner, 1) };
+        let offered = shard_of_offered(&node, &upload, &file).await[0].terms[0].pack;
+        let mut shard = [stated(offered, skipped as u32, &chunks[skipped..])];
+        *bucket.each_get_takes.lock() = round_trip;
+        bucket.sent_bytes.store(0, Relaxed);
+        let began = Instant::now();
+        if has_prefix {
+            let stretch = stated(offered, skipped as u32, &chunks[skipped..chunks.len() / 2]);
+            let prefix = VerifiedPrefix::extend(&node, &upload, &stretch, &[], async |_| false);
+            shard[0].prefix = Some(prefix.await.unwrap());
+        }
+        let (sha256, root) = node.accept(&upload, &shard, async |_| false).await.unwrap().remove(0);
+        assert_eq!(Some(sha256), claim(&chunks[skipped..].concat()).sha256);
+        let (fetched, size) = (bucket.sent_bytes.load(Relaxed), root.size as usize);
+        assert!((size..size + MIB / 4).contains(&fetched), "{fetched} of {size}");
+        assert!(began.elapsed() <= 4 * round_trip, "{:?}", began.elapsed());
     }
+}
+
+#[tokio::test]
+async fn chunks_that_an_earlier_attempt_has_hashed_are_still_read_back() {
+    let (store, upload, file) = (store(), upload(repository("a"), 1), noise(1, 4 * MIB));
+    write(&store, upload.repository, &file).await;
+    let [sound] = shard_of_offered(&store, &upload, &file).await;
+    // This leaves the finished hash on the node, and no root.
+    let false_claim = [StatedFile { sha256: claim(b"other").sha256, ..sound.clone() }];
+    store.accept(&upload, &false_claim, async |_| false).await.unwrap_err();
+    flip(&store, &records::<PackRecord>(&store).await[0], &[2 * MIB]).await;
+    let refusal = store.accept(&upload, &[sound], async |_| false).await.unwrap_err();
+    assert!(refusal.to_string().contains("does not read back"), "{refusal}");
 }
 
 #[tokio::test(start_paused = true)]

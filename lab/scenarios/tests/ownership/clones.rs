@@ -3,7 +3,8 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::Node;
+use lab_cluster::{ADMIN_TOKEN, Node};
+use lab_driver::{Content, Protocol};
 use lab_s3::{Fault, S3, Verb};
 use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, noise};
@@ -125,6 +126,38 @@ async fn a_clone_acknowledges_no_upload_once_the_other_has_collected() -> Result
     // The clone's records still say that it has all these chunks.
     ensure!(push(clone, "again.bin", &noise(1, MIB)).await.is_err(), "it was acknowledged");
     clones.keep_the_original().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_clone_acknowledges_no_shard_once_the_other_has_collected() -> Result<()> {
+    let mut clones = Clones::start().await?;
+    model_at(&clones.nodes[0]).purge(&clones.old).await?;
+    clones.on_the_original(async |node| node.operator.run(COLLECT).await).await?;
+    let (model, content) = (model_at(&clones.nodes[1]), Content::from(noise(2, MIB)));
+    let sent = model.upload(Protocol::Xet, "main", &content.pointer().await, &content).await;
+    ensure!(sent.is_err(), "it was acknowledged");
+    clones.keep_the_original().await.map(drop)
+}
+
+#[tokio::test]
+async fn the_files_of_a_shard_share_one_notice() -> Result<()> {
+    let (cell, folder) = (S3::start().await?, tempfile::tempdir()?);
+    let site = Site::new(&[&cell])?;
+    let node = site.start().await?;
+    push(&node, "first.bin", &noise(0, MIB)).await?;
+    for seed in 1..=400 {
+        fs::write(folder.path().join(format!("{seed}.bin")), noise(seed, 3000))?;
+    }
+    let is_notice = |it: &lab_s3::Request| it.verb == Verb::Put && it.key.contains("/notices/");
+    let notices = || cell.requests().iter().filter(|(it, _)| is_notice(it)).count();
+    let (before, cache) = (notices(), tempfile::tempdir()?);
+    let mut push = node.operator.command(&["push", "ada/engine", "--streams=1"])?;
+    push.arg(folder.path()).env("XDG_CACHE_HOME", cache.path());
+    let pushed =
+        push.env("TESSERA_URL", &node.url).env("TESSERA_TOKEN", ADMIN_TOKEN).output().await?;
+    ensure!(pushed.status.success(), "{pushed:?}");
+    ensure!((1..=2).contains(&(notices() - before)), "{} notices", notices() - before);
+    ensure_file(&node, "400.bin", &noise(400, 3000)).await
 }
 
 #[tokio::test]
