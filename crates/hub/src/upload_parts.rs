@@ -109,7 +109,14 @@ impl Hub {
             Err(StoreError::UploadEnded) if self.has_whole(&repository, ticket.object).await? => {
                 Ok(())
             }
-            written => written.map(drop).map_err(Error::from),
+            Ok(part) => {
+                if let Ok(Some(upstream)) = self.upstream_for(Some(&repository)) {
+                    let file = (ticket.object, ticket.parts());
+                    upstream.note_part((&repository, parts.id()), file, part);
+                }
+                Ok(())
+            }
+            Err(error) => Err(error.into()),
         };
         self.explain_upload(&repository, written).await?;
         self.upstream().inspect(|upstream| upstream.note_received(repository.id, size));
@@ -133,12 +140,17 @@ impl Hub {
             let hashed = parts.hash(parts.choose(all).await?).await?;
             // Hashing can take long.
             self.reopen_to_store(ticket.holder(), ticket.repository).await?;
+            let ids = hashed.ids();
             let made = parts.make_root(hashed, DeclaredFile { size, sha256: Some(sha256) }).await;
             if matches!(made, Ok(_) | Err(StoreError::WrongSha256 { .. })) {
                 // The collector removes whatever this leaves.
                 parts.clear().await.ok();
             }
-            Ok(made.map(drop)?)
+            made?;
+            if let Ok(Some(upstream)) = self.upstream_for(Some(&repository)) {
+                upstream.note_joined((repository.id, parts.id()), &ids).await;
+            }
+            Ok(())
         };
         let joined = match Box::pin(join).await {
             Err(Error::MissingPart(_)) if self.has_whole(&repository, ticket.object).await? => {

@@ -38,9 +38,17 @@ impl EarlyCopy {
         let size = Some(unverified.size).filter(|size| *size > 0)?;
         let (forwarding, repository) = (forwarding.clone(), repository.clone());
         let file = (Object { sha256, size }, unverified.clone());
+        Some(Self::spawn(move |rooted| async move {
+            forwarding.send_whole(&repository, file, Some(rooted)).await
+        }))
+    }
+
+    /// Runs a `copy` that holds its last piece until it is signalled.
+    pub(super) fn spawn<F: Future<Output = Result<()>> + Send + 'static>(
+        copy: impl FnOnce(oneshot::Receiver<()>) -> F,
+    ) -> Self {
         let (rooted, is_rooted) = oneshot::channel();
-        let copy = async move { forwarding.send_whole(&repository, file, Some(is_rooted)).await };
-        Some(Self { rooted, task: AbortOnDropHandle::new(tokio::spawn(inherit(copy))) })
+        Self { rooted, task: AbortOnDropHandle::new(tokio::spawn(inherit(copy(is_rooted)))) }
     }
 
     /// Call this once the file has its root. Returns whether the legacy hub has the file now.

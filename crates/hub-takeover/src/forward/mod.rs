@@ -27,6 +27,7 @@ mod list_cursor;
 mod listing;
 mod mend;
 mod objects;
+mod part_copies;
 mod preupload_check;
 mod pulls;
 mod purge_race;
@@ -100,6 +101,7 @@ pub(crate) struct Forwarding {
     copies: Budget,
     fetches: Arc<announced_files::Fetches>,
     detached_copies: Arc<detached_copy::DetachedCopies>,
+    part_copies: Arc<part_copies::PartCopies>,
     allowances: Arc<copy_budget::CopyBudgets>,
 }
 
@@ -130,6 +132,7 @@ impl Forwarding {
             copies: Budget::new(COPIES_TO_LEGACY),
             fetches: announced_files::Fetches::new().into(),
             detached_copies: detached_copy::DetachedCopies::new(),
+            part_copies: Arc::default(),
             allowances: copy_budget::CopyBudgets::new(hub.settings().daily_copy_bytes),
             inline_hashes: Cache::new(CACHED_FILES).into(),
             returns_seen: Cache::new(CACHED_FILES).into(),

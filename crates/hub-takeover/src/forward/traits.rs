@@ -16,7 +16,7 @@ use tessera_hub::{
     RequestedAccess, Resolved, Result, Summary, TreeEntry,
 };
 use tessera_legacy as legacy;
-use tessera_store::{FileId, RepositoryId, StatedFile};
+use tessera_store::{FileId, Part, PartId, RepositoryId, StatedFile, UploadId};
 
 use super::folders::Fit;
 use super::shard::Shard;
@@ -385,6 +385,14 @@ impl Files for Forwarding {
 
     fn note_received(&self, repository: RepositoryId, bytes: u64) {
         self.note_received(repository, bytes)
+    }
+
+    fn note_part(&self, upload: (&Repository, UploadId), file: (Object, u32), part: Part) {
+        self.part_copies.note(self, upload, file, part)
+    }
+
+    async fn note_joined(&self, upload: (RepositoryId, UploadId), parts: &[PartId]) {
+        self.part_copies.finish(upload, parts).await
     }
 
     async fn copy_shard(

@@ -38,7 +38,12 @@ impl Forwarding {
     /// The hub is asked for an upload URL by name, and reads the body only after that. So the last
     /// piece is held back until the name is seen to stand for this incarnation still. An id is never
     /// reused, so the name also stood for it when the URL was made.
-    async fn upload(&self, to: &Repository, object: Object, body: Body) -> legacy::Result<()> {
+    pub(super) async fn upload(
+        &self,
+        to: &Repository,
+        object: Object,
+        body: Body,
+    ) -> legacy::Result<()> {
         let (migration, incarnation, mut left) = (self.migration.clone(), to.clone(), object.size);
         let body = body.and_then(move |piece| {
             left = left.saturating_sub(piece.len() as u64);

@@ -8,7 +8,7 @@ use futures::stream::BoxStream;
 use tessera_accounts::{Caller, EncryptedText, TokenId};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_store::{FileId, RepositoryId, Root, StatedFile};
+use tessera_store::{FileId, Part, PartId, RepositoryId, Root, StatedFile, UploadId};
 
 use super::Receipt;
 use crate::{ContentTicket, Hub, Object, Result};
@@ -90,6 +90,12 @@ pub trait Files: Send + Sync {
 
     /// Notes that so many bytes have arrived for a repository, which earns its owner copies.
     fn note_received(&self, repository: RepositoryId, bytes: u64);
+
+    /// May send on a part that has been stored, of a file that has so many.
+    fn note_part(&self, upload: (&Repository, UploadId), file: (Object, u32), part: Part);
+
+    /// Says that these parts have made a root, and waits for whatever was being sent on.
+    async fn note_joined(&self, upload: (RepositoryId, UploadId), parts: &[PartId]);
 
     /// Waits until no earlier attempt is busy with this shard.
     async fn copy_shard(

@@ -7,7 +7,7 @@ use futures::future::{Either, try_join_all};
 use lab_cluster::{LegacyHub, Node, NodeOptions, binary};
 use lab_driver::{Client, Content, Edit, Protocol};
 use lab_scenarios::files::{MIB, ensure_same, noise};
-use lab_scenarios::{Direction, Fault, Kind, RealClient, Relay, User, eventually};
+use lab_scenarios::{Direction, Fault, Kind, RealClient, Relay, User, eventually, overtake};
 use lab_tools::python::{HUB_0_16, HUB_0_25, XET_1_2, XET_1_9};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -136,6 +136,49 @@ async fn parts_make_a_file_only_if_all_are_there_and_right() -> Result<()> {
     }
     model.commit("main", &[Edit::Large("w.bin", &pointer)]).await?;
     ensure_stored(&user, &id, &bytes).await
+}
+
+#[tokio::test]
+async fn parts_go_on_to_the_legacy_hub_as_they_come_but_never_one_that_was_replaced() -> Result<()>
+{
+    let legacy = LegacyHub::start().await?;
+    let options = Node::options().legacy(&legacy.url).args(&["--upload-part-size", "2MiB"]);
+    let node = options.clone().start().await?;
+    let other = options.beside(&node).start().await?;
+    let token = lab_cluster::LEGACY_TOKEN.into();
+    let user = User { endpoint: node.url.clone(), name: "ada".into(), token };
+    let id = user.create_repository("model").await?;
+    let batches = async || anyhow::Ok(legacy.requests().await?.get("batch").copied().unwrap_or(0));
+    for (seed, is_replaced) in [(1, false), (2, true)] {
+        let bytes = noise(seed, 3 * PART + 9);
+        let there = legacy.file(&Content::from(bytes.clone()).pointer().await.sha256);
+        let (complete, urls) = ask_for_parts(&user, &id, &bytes).await?;
+        let (mut parts, wrong) = (Vec::from_iter(bytes.chunks(PART)), noise(9, PART));
+        let before = batches().await?;
+        if is_replaced {
+            parts[1] = &wrong;
+        }
+        for (index, (url, part)) in urls.iter().zip(parts).enumerate() {
+            if index == 2 {
+                eventually("the copy has begun", async || Ok(batches().await? > before)).await?;
+            }
+            assert_eq!(send(Method::PUT, url, part).await?, 200);
+        }
+        if is_replaced {
+            let url = urls[1].replace(&node.url, &other.url);
+            assert_eq!(send(Method::PUT, &url, &bytes[PART..2 * PART]).await?, 200);
+        }
+        // What waits here is the first copy's last piece, or else a new copy, after a question.
+        let held = async {
+            ensure!(!there.exists());
+            Ok(batches().await? - before)
+        };
+        let gate = node.gates.close("upload-between-stores")?;
+        let (status, asked) = overtake(gate, send(Method::POST, &complete, b"{}"), held).await?;
+        assert_eq!((status?, asked), (200, 1 + u64::from(is_replaced)));
+        ensure_same(&std::fs::read(there)?, &bytes)?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
