@@ -95,7 +95,7 @@ pub enum Error {
         cause: io::Error,
     },
     /// A local file changed during a push or a pull.
-    #[error("{} changed during the transfer: try again once nothing is writing it", .0.display())]
+    #[error("{} changed during the transfer: try again once nothing is writing it, or leave it out with --exclude", .0.display())]
     Changed(PathBuf),
     /// A file that was to be pushed may not be finished.
     #[error(

@@ -77,4 +77,7 @@ pub struct Summary {
     /// The branch that a push had to make.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub new_branch: Option<String>,
+    /// Single files of weights that stay on the branch, and that loaders prefer to the shards of a push.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shadowing: Vec<String>,
 }

@@ -33,7 +33,8 @@ use crate::{Client, Entry, Error, Filter, HEAD, Pattern, Repository, Result, Ret
 
 /// Below this, asking for a chunk list costs more than it could save.
 const SMALLEST_CHUNKED_BYTES: u64 = 1 << 20;
-const FILES_AT_ONCE: usize = 16;
+/// A short file waits for a round trip to the object store, and for little else.
+const FILES_AT_ONCE: usize = 128;
 /// Each has streams of its own. A second one keeps the network busy while the first reads the disk.
 const LARGE_FILES_AT_ONCE: usize = 2;
 /// A file that changes after it was verified is pulled again, but not for ever.
@@ -132,6 +133,7 @@ impl Client {
             ignored: Vec::new(),
             deleted: Vec::new(),
             new_branch: None,
+            shadowing: Vec::new(),
         })
     }
 

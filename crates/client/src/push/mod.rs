@@ -21,7 +21,9 @@ mod pieces;
 mod prefix;
 mod reader;
 mod selection;
+mod shadowing;
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -45,7 +47,8 @@ use crate::{Client, Error, Filter, HEAD, Pattern, Repository, Result, Retry, Sum
 const FILES_AT_ONCE: usize = 4;
 /// Small files share a shard until it describes this much. One that has a prefix needs its own.
 const SHARD_BYTES: u64 = prefix::SMALLEST_FILE_BYTES;
-const FILES_PER_SHARD: usize = 64;
+/// Each shard has a cost of its own, so they grow until all can be sent at once.
+const FILES_PER_SHARD: RangeInclusive<usize> = 64..=512;
 
 /// What to push, and where to.
 #[derive(Clone, Debug)]
@@ -162,6 +165,8 @@ impl Client {
             upload.api.close_upload().await;
         }
         let moved_bytes = self.progress().moved_bytes() - moved_before;
+        let shadowing =
+            shadowing::find(self, (repository, &commit), large.iter().chain(&inline)).await;
         Ok(Summary {
             commit,
             files: count,
@@ -171,6 +176,7 @@ impl Client {
             ignored: ignored.into_iter().map(|file| file.path).collect(),
             deleted: made.deleted,
             new_branch,
+            shadowing,
         })
     }
 
@@ -211,7 +217,7 @@ impl Client {
             let hashes =
                 listed.iter().map(|(file, _)| file.sha256.expect("the reader hashes it")).collect();
             // A file that is unchanged is stated too: if the hub's copy is damaged, that heals it.
-            let shards = into_shards(listed);
+            let shards = into_shards(listed, self.settings().streams);
             let verdict = stream::iter(0..shards.len())
                 .map(|index| upload.api.send_shard(&shards[index].0, shards[index].1.as_deref()))
                 .buffer_unordered(self.settings().streams)
@@ -265,12 +271,14 @@ async fn send_packs(
     Ok(listed)
 }
 
-fn into_shards(files: Vec<WithPrefix<ListedFile>>) -> Vec<WithPrefix<Shard>> {
+fn into_shards(files: Vec<WithPrefix<ListedFile>>, streams: usize) -> Vec<WithPrefix<Shard>> {
+    let most_files = files.len().div_ceil(streams.max(1));
+    let most_files = most_files.clamp(*FILES_PER_SHARD.start(), *FILES_PER_SHARD.end());
     let (mut shards, mut bytes) = (Vec::<WithPrefix<Shard>>::new(), 0);
     for (file, prefix) in files {
         bytes += file.bytes();
         match shards.last_mut() {
-            Some((shard, _)) if bytes <= SHARD_BYTES && shard.files.len() < FILES_PER_SHARD => {
+            Some((shard, _)) if bytes <= SHARD_BYTES && shard.files.len() < most_files => {
                 shard.files.push(file)
             }
             _ => {

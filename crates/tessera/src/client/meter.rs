@@ -74,6 +74,7 @@ impl Meter {
             ignored,
             deleted,
             new_branch,
+            shadowing,
         } = summary;
         let (size, commit) = (bytes(*total_bytes), commit.get(..8).unwrap_or(commit));
         let count = format!("{files} file{}", if *files == 1 { "" } else { "s" });
@@ -108,6 +109,13 @@ impl Meter {
         if !ignored.is_empty() {
             let (count, first) = sample(ignored);
             text += &format!("\nLeft out {count} as ignored ({first}); --no-ignore pushes them.");
+        }
+        if !shadowing.is_empty() {
+            let (_, first) = sample(shadowing);
+            text += &format!(
+                "\nWarning: the branch still has {first}, which from_pretrained loads in place of these shards. \
+                 Push again with --delete to remove it."
+            );
         }
         self.output.result(summary, text);
     }

@@ -200,3 +200,13 @@ async fn a_pull_says_that_it_waits_for_another_and_takes_over_if_that_dies() -> 
     assert!(pull.wait().await?.success());
     desk.holds("in/model.bin", &bytes)
 }
+
+#[tokio::test]
+async fn a_push_of_shards_names_the_single_file_that_would_be_loaded_instead() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write_all("one/vae/model.bin two/vae/model-1.bin two/vae/model.bin.index.json")?;
+    assert_eq!(desk.run("push one").await?.result["shadowing"], Value::Null);
+    assert_eq!(desk.run("push two").await?.result["shadowing"], json!(["vae/model.bin"]));
+    assert_eq!(desk.run("push two --delete *.bin").await?.result["shadowing"], Value::Null);
+    Ok(())
+}
