@@ -46,6 +46,7 @@ The testers and reviewers that these pages name are models.
 | | [Uploads that survive](surviving-uploads.md) | That offering whole packs would be enough. |
 | | [Writing](writing.md) | That an upload may keep its memory while its sender dawdles. |
 | | [A push of 12 GB](large-push.md) | That the limit of four packs at once slows it. |
+| | [Files of their real size](real-size.md) | That fetching eight parts ahead was enough, and that small files waited for their chunks. |
 | | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |
 | | [Every written byte once](write-cost.md), [what the main job costs a node](read-cost.md) | That a cold metadata file made the first seconds late. |
 | | [What one request may cost](request-budget.md) | That a limit on a request's size limits its cost. |

@@ -48,7 +48,7 @@ These are round trips to the bucket, in virtual time, from the last part's start
 
 The bytes fetched are the same. The test first gave 15 to 43, and the cell's congestion window was suspected. But the virtual clock was running on while real
 threads hashed. In a simulation, which hashes in place, the count is always the same.
-The upload was not timed again beside MinIO. A part of over 8 MiB has only its start fetched early, so long parts gain less.
+Timed beside MinIO, it was still five times as slow, and [the streams were replaced](real-size.md#parts).
 
 ## Finding earlier chunks
 

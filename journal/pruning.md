@@ -22,11 +22,17 @@ A push and a pull make no call more. A change of the standing rule rewrites the 
 
 Checkpoints all have one size, so each push does break the fence. To read the whole history again each time could take longer than the gap between pushes. So history is read once, and after that only the commits above heads that were searched already.
 
-`models/prune.pml` has 1,464,629 states, and each of its eight planted bugs is caught. The simulation halts a prune at each of its calls while one of seven writes passes, and each of those writes while a prune passes, with and without a lost answer.
+Each planted bug of `models/prune.pml` is caught. The simulation halts a prune at each of its calls while one of seven writes passes, and each of those writes while a prune passes, with and without a lost answer.
 
 **A tag that comes just too late** at first succeeded, and lacked the file. That gave users half a model, and [it is now refused](exact-removals.md#a-pruned-file).
 
 **Imports** write commits first and refs later, and a recovery writes its refs one by one. A prune in between would take the files of a head that is about to exist. So until the legacy hub is released, commits that no ref reaches name nothing in a migrated repository, and a recovered one is refused.
+
+## Unfinished uploads
+
+A Trainer's broken push left a gigabyte that nothing showed. Taking such files by default would delete what git-lfs keeps here for a forge, so every prune counts them, and only `--uncommitted AGE` takes them.
+It is no part of a standing rule, whose stored form would have to change. The same fences serve, but refs are no longer enough to look at: a file may be committed on a branch that is deleted before the prune looks again.
+So that search also reads the commits that are new. The model has that rule, and a planted bug for it.
 
 ## What it would free
 

@@ -26,6 +26,8 @@ needs no new rule in the hub. A deletion whose answer was lost is looked for in 
 
 Before the switch, the first listing may come from a replica that lags. The push then deletes less than it might, and never more.
 
+A push without `--delete` still leaves the old single file, as `hf upload` does. Deleting it unasked would break the rule that a push deletes only what is named, so the push warns.
+
 ## Many ranks
 
 A lock on the whole folder would be simplest, but would hold up pulls of different paths, and would leave a file behind. So a pull that finds a partial file

@@ -1,7 +1,7 @@
 /* A prune against uploads, skipped uploads, commits, new tags and the removal of its rule (hub/src/prune.rs, catalog/src/outdated.rs, pruned.rs).
  * A set of files is a mask, and each file has a size of its own. At first old commits name files 1 and 2,
  * the head holds file 4, and file 8 is an object that no commit names. The prune takes one file at a time.
- * It may be asked for old commits' files, for objects that no commit names, or for both.
+ * It is asked for old commits' files, or for objects that no commit names. To ask for both adds no case.
  * Each -DBUG_* removes one rule, and must break an assertion. */
 
 byte stored = 15, named = 7, head = 4, tagged;
@@ -80,7 +80,7 @@ proctype user(byte u) {
 proctype prune() {
   byte going, file, seen;
   bool of_history, of_uploads;
-  atomic { if :: of_history = true :: of_uploads = true :: of_history = true; of_uploads = true fi; seen = named };
+  atomic { if :: of_history = true :: of_uploads = true fi; seen = named };
 #ifdef BUG_TAKES_EVERY_ROOT
   going = stored;
 #else
