@@ -37,3 +37,33 @@ Three guesses were wrong.
 - **Nor do the machines stop for long.** A process that woke ten times a second on each server was over 10 ms late about once in a hundred times.
 
 Yet tables of a few kilobytes often took 60 to 130 ms. That leaves the round trips themselves.
+
+## A read with its greeting
+
+A new connection to a disk server cost four round trips before its first read was answered: TCP's, the server's number, the client's proof, and the read. With hundreds of disks, most reads are the first on their connection.
+The client now speaks first, and signs a read into its opening, which makes two. Such an opening can be sent again by whoever overheard it, so only a read may go with it: that gives the same bytes that were overheard.
+Keeping a connection to every disk would make one, but a node's connections may not grow with the disks. This was not timed by itself.
+
+## Where a read waits
+
+To stop guessing, [a build](trials/log-of-disk-calls.patch) logged every call at both ends, and every stall of a thread. It had that greeting, and holders that check reused chunks themselves.
+It ran on 35 machines, with the same load for each of 18 servers. These hosts were quieter, so the figures are no gain over those above. The runs are in their order.
+
+| 6 Gb/s | On time | Pushes, the worse protocol | A front's read of under 64 kB: p99, ms | Of over 1 MB: median; p99 |
+|---|---|---|---|---|
+| nginx | 99.7 | | | |
+| The whole job | 97.7 / 96.5 | 65 | 66 | 16; 93 |
+| With a second request after 10 ms, and no budget | 94.5 / 92.6 | 71 | 130 | 20; 190 |
+| The whole job | 95.4 / 89.3 | 52 | 82 | 15; 84 |
+| With that second request | 94.7 / 95.3 | 42 | 31 | 21; 103 |
+
+In the third, 33 of 49 late pulls went to one client on a crowded host.
+
+**So the second of those guesses was right after all, at least here.** A read took 1.2 ms inside the disk server at the median, and 81 at p99. One in fifteen took over 30 ms, and stalls of the machine explained a tenth of that time or less.
+The slow reads of one disk ended together, 100 ms apart, which is when its allowance is renewed. The three holders of one popular triple each read 70 MB/s, and the quietest disks 14 to 25. Two thirds of the slow reads came after their disk had sent over 8 MB in the last 100 ms.
+We cannot explain why the kernel's counters showed so little of this in the first visit.
+
+An early second request did not help. It reads the same bytes twice, from disks that are short of exactly that, and the p90 inside the servers rose from 13 to 45 ms. Each request that is dropped also closes its connection.
+
+**Instead a disk that is behind now says so.** If its oldest read under way began over 6 ms ago, it declines a new one at once, and the node asks the next holder. That costs a round trip and no bytes, and needs no knowledge of the disk's speed.
+The read that first meets an empty allowance still waits. Pacing each disk to a rate that the operator states would spare that one too, and was not built.

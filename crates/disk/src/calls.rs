@@ -17,7 +17,7 @@ use crate::{
 #[allow(missing_docs, reason = "each is the method of `Disk` with the same name")]
 pub enum Request {
     Put { volume: VolumeId, name: String, summary: Summary, is_read_back: bool },
-    Get { volume: VolumeId, name: String, range: Range<u64> },
+    Get { volume: VolumeId, name: String, range: Range<u64>, may_decline: bool },
     Stamp { volume: VolumeId, name: String },
     Verify { volume: VolumeId, name: String },
     Delete { volume: VolumeId, name: String },
@@ -101,7 +101,17 @@ impl<L: Line> Disk for L {
     }
 
     async fn get(&self, volume: VolumeId, name: &str, range: Range<u64>) -> Result<Bytes> {
-        let request = Request::Get { volume, name: name.into(), range };
+        self.offer_get(volume, name, range, false).await
+    }
+
+    async fn offer_get(
+        &self,
+        volume: VolumeId,
+        name: &str,
+        range: Range<u64>,
+        may_decline: bool,
+    ) -> Result<Bytes> {
+        let request = Request::Get { volume, name: name.into(), range, may_decline };
         Ok(self.call(request, Payload::new()).await?.1.into())
     }
 

@@ -30,6 +30,15 @@ pub trait Disk: Send + Sync + 'static {
     /// As much of a range as lies within the object, checked against the checksums beside it.
     async fn get(&self, volume: VolumeId, name: &str, range: Range<u64>) -> Result<Bytes>;
 
+    /// The same, except that a disk which is behind with its reads and `may_decline` fails at once, as `Busy`.
+    async fn offer_get(
+        &self,
+        volume: VolumeId,
+        name: &str,
+        range: Range<u64>,
+        may_decline: bool,
+    ) -> Result<Bytes>;
+
     /// What the object was when it was put, which is the same at every holder. It reads one block.
     async fn stamp(&self, volume: VolumeId, name: &str) -> Result<Summary>;
 

@@ -37,6 +37,9 @@ pub enum Error {
     Invalid { cause: String },
     #[error("the disk cannot be used as configured: {cause}")]
     Misconfigured { cause: String },
+    /// It says nothing of the object, nor of the disk's health.
+    #[error("the disk is behind with its reads; ask another holder")]
+    Busy,
 }
 
 impl Error {
@@ -47,7 +50,7 @@ impl Error {
             Self::Damaged { .. } => ErrorKind::Corrupt,
             Self::Sealed { .. } => ErrorKind::Conflict,
             Self::NotHeld { .. } | Self::NoSuchDisk { .. } => ErrorKind::Retry,
-            Self::Unavailable { .. } => ErrorKind::Retry,
+            Self::Unavailable { .. } | Self::Busy => ErrorKind::Retry,
             Self::Full => ErrorKind::Full,
             Self::Invalid { .. } => ErrorKind::Invalid,
             Self::Denied { .. } | Self::Misconfigured { .. } => ErrorKind::Internal,

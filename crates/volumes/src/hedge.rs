@@ -33,9 +33,9 @@ impl Volumes {
     ) -> Result<Bytes> {
         let bytes = range.end.saturating_sub(range.start).min(MAX_OBJECT_BYTES as u64);
         let (Hedging { budget, pulse }, first_asked) = (&*self.hedging, &FirstAsked::new());
-        let get = &|disk: Arc<dyn Disk>| {
+        let get = &|disk: Arc<dyn Disk>, may_decline| {
             let range = range.clone();
-            async move { disk.get(id, name, range).await }
+            async move { disk.offer_get(id, name, range, may_decline).await }
         };
         let read = || async move {
             let began = Instant::now();

@@ -27,6 +27,8 @@ const RECORD_INTERVAL: Duration = Duration::from_secs(2);
 const QUICK_READ: Duration = Duration::from_millis(2);
 /// A slow disk gets no reads by which to show that it has recovered, so its slowness fades.
 const SLOWNESS_HALVES_IN: Duration = Duration::from_secs(5);
+/// What a read that was declined counts as. A throttled disk holds one for about this long.
+const DECLINED_READ: Duration = Duration::from_millis(50);
 const MENDS_AT_ONCE: usize = 4;
 
 pub(crate) struct Link {
@@ -201,7 +203,7 @@ impl Link {
 
     pub(crate) fn watch_read(&self, bytes: u64) -> WatchedRead<'_> {
         self.reads.fetch_add(1, Relaxed);
-        WatchedRead { link: self, bytes, began: Instant::now() }
+        WatchedRead { link: self, bytes, began: Instant::now(), was_declined: false }
     }
 
     /// Has the disk replace its damaged copy, in the background. If that fails, its scrub will do so.
@@ -222,12 +224,20 @@ pub(crate) struct WatchedRead<'a> {
     link: &'a Link,
     bytes: u64,
     began: Instant,
+    was_declined: bool,
+}
+
+impl WatchedRead<'_> {
+    pub(crate) fn end(mut self, was_declined: bool) {
+        self.was_declined = was_declined;
+    }
 }
 
 impl Drop for WatchedRead<'_> {
     fn drop(&mut self) {
         self.link.reads.fetch_sub(1, Relaxed);
         let took = self.began.elapsed().div_f64(relative_request_time(self.bytes));
+        let took = if self.was_declined { took.max(DECLINED_READ) } else { took };
         let usual = (self.link.usual_read() * 7 + took) / 8;
         self.link.state.lock().usual_read = (usual, Instant::now());
     }

@@ -1,9 +1,10 @@
-//! Reads from the best holder of a volume, and from the next if that one fails or is silent.
+//! Reads from the best holder of a volume, and from the next if that one is busy, fails or is silent.
 //!
 //! Invariant (reachable): an object is absent only if two complete holders that have proved their age
 //! deny it, and no other that answers has it (`models/disk_age.pml`). It is unreadable only if every holder on
 //! the current record has answered or been given up. Anything less is an outage.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,16 +61,17 @@ impl Volumes {
         bytes: u64,
         call: impl Fn(Arc<dyn Disk>) -> F + Sync,
     ) -> Result<T> {
-        self.read_beside(&FirstAsked::new(), id, name, bytes, call).await
+        self.read_beside(&FirstAsked::new(), id, name, bytes, |disk, _| call(disk)).await
     }
 
+    /// `call` is also told whether the disk may decline it.
     pub(crate) async fn read_beside<T: Send, F: Future<Output = Result<T, DiskError>> + Send>(
         &self,
         first_asked: &FirstAsked,
         id: VolumeId,
         name: &str,
         bytes: u64,
-        call: impl Fn(Arc<dyn Disk>) -> F + Sync,
+        call: impl Fn(Arc<dyn Disk>, bool) -> F + Sync,
     ) -> Result<T> {
         let mut volume = self.records.volume(id).await?;
         loop {
@@ -91,23 +93,33 @@ impl Volumes {
         (volume, first_asked): (&Volume, &FirstAsked),
         name: &str,
         bytes: u64,
-        call: &(impl Fn(Arc<dyn Disk>) -> F + Sync),
+        call: &(impl Fn(Arc<dyn Disk>, bool) -> F + Sync),
     ) -> Result<T, Failures> {
-        let mut waiting = self.best_first(volume);
-        if let Some(best) = waiting.first()
+        let (mut fit, mut others) = self.best_first(volume);
+        if let Some(best) = fit.first().or(others.first())
             && first_asked.set(Arc::clone(best)).is_err()
         {
-            waiting.sort_by_key(|holder| first_asked.get().is_some_and(|it| it.id == holder.id));
+            let is_first =
+                |holder: &&Arc<Link>| first_asked.get().is_some_and(|it| it.id == holder.id);
+            others.extend(fit.extract_if(.., |holder| is_first(holder)));
+            others.sort_by_key(is_first);
         }
-        let mut waiting = waiting.into_iter();
+        // Each that is fit may decline once, if there is a choice.
+        let mut fit = VecDeque::from_iter(fit.iter().map(|holder| (*holder, fit.len() > 1)));
+        let mut others = others.into_iter().map(|holder| (holder, false));
         let (mut asked, mut failures) = (FuturesUnordered::new(), Failures::default());
+        let mut decliners = BTreeSet::new();
         loop {
-            let next = waiting.next();
-            asked.extend(next.map(|holder| async move {
-                let _watched = holder.watch_read(bytes);
-                (holder, unless_silent(holder, holder.call(call)).await)
+            let next = fit.pop_front().or_else(|| others.next());
+            asked.extend(next.map(|(holder, may_decline)| async move {
+                let watched = holder.watch_read(bytes);
+                let answer =
+                    unless_silent(holder, holder.call(|disk| call(disk, may_decline))).await;
+                watched.end(matches!(answer, Err(DiskError::Busy)));
+                (holder, answer)
             }));
-            let is_late = pin!(until_late(next.filter(|_| waiting.len() > 0), bytes));
+            let has_more = fit.len() + others.len() > 0;
+            let is_late = pin!(until_late(next.map(|it| it.0).filter(|_| has_more), bytes));
             let (holder, answer) = tokio::select! {
                 biased;
                 answer = asked.next() => match answer {
@@ -118,6 +130,10 @@ impl Volumes {
             };
             let error = match answer {
                 Ok(answer) => return Ok(answer),
+                Err(DiskError::Busy) if decliners.insert(holder.id) => {
+                    fit.push_back((holder, false));
+                    continue;
+                }
                 Err(error) => error,
             };
             match error {
@@ -128,9 +144,10 @@ impl Volumes {
         }
     }
 
-    fn best_first<'a>(&self, volume: &'a Volume) -> Vec<&'a Arc<Link>> {
-        let mut holders = Vec::from_iter(volume.holders.iter().filter(|it| !it.is_given_up()));
-        holders.sort_by_cached_key(|holder| {
+    /// The holders that are up and have all of the volume, and then the others.
+    fn best_first<'a>(&self, volume: &'a Volume) -> (Vec<&'a Arc<Link>>, Vec<&'a Arc<Link>>) {
+        let holders = volume.holders.iter().filter(|it| !it.is_given_up());
+        let mut ranked = Vec::from_iter(holders.map(|holder| {
             let is_down =
                 self.records.silent.read().contains(&holder.id) || holder.is_down(SILENCE);
             let record = holder.record();
@@ -140,9 +157,13 @@ impl Volumes {
             let factor =
                 if record.site.machine == self.settings.machine { 1 } else { OWN_DISK_FACTOR };
             let is_incomplete = !volume.record.is_complete_on(holder.id);
-            (is_down, is_incomplete, holder.expected_read() * factor, random::<u8>())
-        });
-        holders
+            ((is_down, is_incomplete), holder.expected_read() * factor, random::<u8>(), holder)
+        }));
+        ranked.sort_by_key(|&(flaws, time, lot, _)| (flaws, time, lot));
+        let fit = ranked.partition_point(|it| it.0 == (false, false));
+        let mut holders = Vec::from_iter(ranked.into_iter().map(|it| it.3));
+        let others = holders.split_off(fit);
+        (holders, others)
     }
 }
 

@@ -111,7 +111,7 @@ fn calls() -> Vec<Vec<u8>> {
             ),
         ];
         let others = [
-            Request::Get { volume, name: name.clone(), range: 3..u64::MAX },
+            Request::Get { volume, name: name.clone(), range: 3..u64::MAX, may_decline: true },
             Request::Verify { volume, name: name.clone() },
             Request::Delete { volume, name: name.clone() },
             Request::Mend { volume, name },

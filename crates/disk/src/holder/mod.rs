@@ -7,6 +7,7 @@ mod age;
 mod following;
 mod mending;
 mod objects;
+mod reads;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use tokio::sync::RwLock;
 use self::age::SharedCheck;
 pub(crate) use self::age::{Label, Verdict};
 use self::following::Volume;
+use self::reads::Reads;
 use crate::frames::Draft;
 use crate::{
     Connector, Description, DiskId, Error, Medium, Reply, Request, Result, Site, VolumeId,
@@ -60,6 +62,7 @@ pub(crate) struct Holder {
     medium: Medium,
     site: Site,
     shelf: Shelf,
+    reads: Reads,
     /// As it is on the medium.
     label: Mutex<Label>,
     marking: tokio::sync::Mutex<()>,
@@ -88,6 +91,7 @@ impl Holder {
             medium,
             site,
             shelf,
+            reads: Reads::default(),
             label,
             marking,
             shared_check,
@@ -132,7 +136,10 @@ impl Holder {
         sender: Sender,
     ) -> Result<(Reply, Payload)> {
         let reply = match request {
-            Request::Get { volume, name, range } => {
+            Request::Get { may_decline: true, .. } if self.reads.are_behind() => {
+                return Err(Error::Busy);
+            }
+            Request::Get { volume, name, range, .. } => {
                 return Ok((Reply::Done, self.get(volume, &name, range).await?));
             }
             Request::Put { volume, name, summary, is_read_back } => {

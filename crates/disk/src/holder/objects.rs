@@ -93,9 +93,13 @@ impl Holder {
             return Err(Error::unavailable("the object was damaged on its way"));
         }
         self.medium.bucket.put(file, encoded).await?;
+        let read_back = async {
+            let _under_way = self.reads.begin();
+            frames::verify(&*self.medium.bucket, file).await
+        };
         if (is_read_back || self.has_miswritten.load(SeqCst))
             && !fault::planted("BUG_UNCHECKED_WRITE")
-            && frames::verify(&*self.medium.bucket, file).await != Ok(summary)
+            && read_back.await != Ok(summary)
         {
             self.has_miswritten.store(true, SeqCst);
             return Err(Error::unavailable("the object did not read back as it was written"));
@@ -182,6 +186,10 @@ impl Holder {
             Error::NotFound { .. } => Error::NotFound { name: name.into() },
             Error::Damaged { .. } => Error::Damaged { name: name.into() },
             other => other,
+        };
+        let read = async || {
+            let _under_way = self.reads.begin();
+            read().await
         };
         match read().await {
             Err(Error::NotFound { .. }) => {}

@@ -209,11 +209,16 @@ impl Server {
     ) -> Result<((Reply, Payload), Option<Turn>)> {
         let mut room = None;
         match &request {
-            Request::Get { volume, name, range } => {
+            Request::Get { volume, name, range, may_decline } => {
                 if range.end > MAX_OBJECT_BYTES as u64 {
                     let room = room_in(&self.outgoing, OPEN_READ_BYTES).await;
                     let range = range.start..range.start.saturating_add(OPEN_READ_BYTES);
-                    let first = Request::Get { volume: *volume, name: name.clone(), range };
+                    let first = Request::Get {
+                        volume: *volume,
+                        name: name.clone(),
+                        range,
+                        may_decline: *may_decline,
+                    };
                     let answer =
                         self.call(disk, first, Body::Plain(Payload::new()), rights).await?;
                     if (answer.1.content_length() as u64) < OPEN_READ_BYTES {

@@ -64,7 +64,7 @@ async fn a_folder_that_is_missing_or_served_already_is_refused() {
     }
 }
 
-/// Stores other bytes than it is given, in volumes.
+/// Stores other bytes than it is given, in volumes, and never reads an object that is named `stuck`.
 struct Lying(MemoryBucket);
 
 #[tessera_runtime::boxed]
@@ -76,6 +76,9 @@ impl Bucket for Lying {
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> tessera_objects::Result<Bytes> {
+        if name.ends_with("stuck") {
+            std::future::pending::<()>().await;
+        }
         self.0.get(name, range).await
     }
 
@@ -90,6 +93,27 @@ impl Bucket for Lying {
     fn list(&self, prefix: &str) -> BoxStream<'static, tessera_objects::Result<(String, u64)>> {
         self.0.list(prefix)
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_declines_reads_while_it_is_behind_and_only_if_it_may() {
+    let mut rig = Rig::in_memory().await;
+    let medium = Medium::roomy(Arc::new(Lying(MemoryBucket::default())));
+    rig.bays[0] = rig.memory.start(site(0), medium).await.unwrap();
+    rig.prove(0).await.unwrap();
+    let (volume, disk) = (rig.volume().await, rig.disk(0));
+    let is_declined = async |may| disk.offer_get(volume, "a", 0..9, may).await == Err(Error::Busy);
+    let meanwhile = async {
+        assert!(!is_declined(true).await);
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        assert!(is_declined(true).await && !is_declined(false).await);
+    };
+    tokio::select! {
+        biased;
+        _ = disk.get(volume, "stuck", 0..9) => unreachable!(),
+        () = meanwhile => {}
+    }
+    assert!(!is_declined(true).await);
 }
 
 #[tokio::test]

@@ -323,3 +323,27 @@ async fn few_reads_are_sent_twice_when_every_holder_is_slow() {
     }
     assert!(cluster.take_calls("get").len() < 2200);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_passes_over_holders_that_are_behind_and_waits_only_if_it_must() {
+    let (behind, killed) = (Some(Fault::Behind), Some(Fault::Killed));
+    let cases = [
+        ([behind, behind, None], 0),
+        ([behind, behind, behind], 40),
+        ([behind, killed, killed], 40),
+    ];
+    for (faults, milliseconds) in cases {
+        let cluster = Cluster::start(3).await;
+        let (name, node) = (put(&cluster.node(), 0).await.unwrap(), cluster.node());
+        for (machine, fault) in faults.into_iter().enumerate() {
+            fault.inspect(|fault| cluster.set(machine, *fault));
+        }
+        for _ in 0..5 {
+            let began = Instant::now();
+            assert_eq!(get(&node, &name).await.unwrap(), noise(0, 1000));
+            assert_eq!(began.elapsed().as_millis(), milliseconds);
+        }
+        let absent = get(&node, &name.replace("00/0", "00/1")).await;
+        assert_eq!(matches!(absent, Err(Error::NotFound { .. })), faults[1] != killed);
+    }
+}

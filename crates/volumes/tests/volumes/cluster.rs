@@ -25,6 +25,8 @@ pub(crate) enum Fault {
     Stalled,
     /// Every call but a probe takes so long.
     Slow(Duration),
+    /// It declines what it may, and takes 40 ms for the rest.
+    Behind,
     Full,
     /// Its server has another key than the nodes.
     WrongKey,
@@ -142,6 +144,10 @@ impl Line for Faulty {
             (None, _) | (_, Request::Describe) => {}
             (Some(Fault::Stalled), _) => pending().await,
             (Some(Fault::Slow(time)), _) => tokio::time::sleep(time).await,
+            (Some(Fault::Behind), Request::Get { may_decline: true, .. }) => {
+                return Err(Error::Busy);
+            }
+            (Some(Fault::Behind), _) => tokio::time::sleep(Duration::from_millis(40)).await,
             (Some(Fault::Full), Request::Put { .. }) => return Err(Error::Full),
             (Some(Fault::Full), _) => {}
         }
