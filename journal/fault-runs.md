@@ -2908,3 +2908,69 @@ Two changes of tests from the last round were read a second time, and both were 
 | d85800d1 | 30 to 160 | 2,849 of 2,856 passed. Five failures were the tests' own, or followed a change of behaviour. Two were older bugs that show by chance: [a reader that waits for a dead cell](bugs/reader_waits_for_a_dead_cell.md), and [a collection that loses its cap](bugs/dead_helpers_take_the_cap.md). |
 | d1ca0ecb | 20 to 60 | All of `.ci/run` passed, with 2,874 tests. |
 | 3bf09ecb | Only the suite | 2,878 of 2,879 passed. `every_bug_planted_in_own_disks_is_caught` met [a repair that does not end](bugs/volume_stays_unsettled.md), and the story on disks was taken out. |
+
+## Zones, moves between S3 and disks, and teams on git
+
+The tester was a model that had written none of the product's code. All builds were optimised, and the machine's 32 cores had a load of 45 to 160 from other work. Every seed was new.
+No run lost a file or gave wrong bytes. The build *4e807f8a+* was that commit with 5ee4e5bc, a4c55021, bce3cdf1 and 8f3ec46b.
+
+### What these runs found
+
+| Finding | By | State |
+|---|---|---|
+| [Pushes by git never added up against a quota](bugs/git_pushes_escape_the_quota.md). | A script, and then `teams` | Fixed |
+| One push of 200 empty commits grew the metadata by 54 MB, under a quota of 1 MB. | A script | A push may bring 64 MiB of commits and tags. No quota counts them. |
+| [A drain ended while its disk still took acknowledged writes](bugs/drained_disk_takes_writes.md). | Counting copies at once after a drain | Fixed |
+| [A disk that had turned read-only stayed up, and stopped repair](bugs/read_only_disk_stops_repair.md). | A script | Fixed |
+| With three of five places silent, two could be given up with no warning. When they came back whole, the store still needed `--lost-cell`. | A script | That now takes `--lose-data`. |
+| `gc run` said nothing for over a minute while a volume had no complete holder. | The same script | Open |
+| A wrong certificate showed only as a silent disk. | A script | Open |
+| A restore said "2 of 1 cell(s)", when its backup had two copies and one cell had been retired since. | A script | Open |
+
+The recorder's `losses` had drained a disk in every run, and had missed that drain. It counted only its twelve old files, and only after it had waited for a repair.
+
+### The recorder's acts
+
+| Commit | Seed | Store | Acts |
+|---|---|---|---|
+| 32aa5db5 | 553842407 | Embedded | **`teams` broke off** at its first line, by its own fault. |
+| 32aa5db5 | 200337680 | Embedded | **`teams` failed** on the quota. |
+| 32aa5db5 | 990429542 | Disks | `zones` passed. |
+| 32aa5db5 | 365025565 | Disks | **`teams` failed** on the quota. `power` failed as known. `losses` passed. |
+| 32aa5db5 | 184859640 | Disks | `impostors`, `shortages`, `restores` and `absentees` passed. |
+| 4e807f8a+ | 7243886 | Disks | `rejoins` and `members` passed. `power` and `damage` failed as known. |
+
+### What an operator and a user tried
+
+These were scripts that followed the documents. They are not kept.
+
+| Commit | What | Result |
+|---|---|---|
+| 32aa5db5 | A move from S3 to disks under load, with a node and a disk server killed in its middle, and the way back | No request failed. |
+| 32aa5db5 | Restores with S3 beside disks; from before S3 was retired, with two machines lost too; and from before the disks were added | Every file was read. A purge and a revocation held. |
+| 32aa5db5 | A file system that gave errors; copies that were removed, cut short or exchanged before a drain | No read failed. |
+| 32aa5db5 | Full disks, then a lost machine, then purges | Uploads got a 507, reads went on, and the repair ended once there was room. `disks list` showed the old free space for a while. |
+| 32aa5db5 | 31 losses of power on all disks, in the middle of drains | No file was lost. The copies that were counted after them led to the drain's bug. |
+| 32aa5db5 | Steered downloads against a purge, a block, a deletion, a new incarnation, hiding and renames, through four gateways | None began after the acknowledgement, in 16 rounds. In four with a revocation or a removed member, the last began 0.7 s after it, within the promised two. |
+| 32aa5db5 | Limited legacy tokens while a sweep was held up, against hiding, renames, duplicates and git | None got into a switched repository. While the hub failed one token's trials, that token could use a duplicate of a repository that the hub denies it. That follows from the rule for what is made in Tessera. |
+| 32aa5db5 | Git against purges, blocks, squashes, duplicates, renames and rights | No purged, blocked or dropped byte was sent. |
+| 32aa5db5 | `tessera push --delete` on a bucket, also while an S3 client overwrote a key | It deleted only what it named, and no overwrite was lost in 25 races. |
+| 9da02403 | A disk whose reads hang, made of named pipes | Two reads of 240 took 0.5 s, and its drain took 32 s. |
+| 9da02403 | TLS with no authority, a wrong one, a wrong name and a bad renewal, and a restore over TLS | No request failed. |
+| 4e807f8a+ | Removals through gateways without the second key, and then a restore with no disk server restarted | Each was repeated. Such a gateway lifts a block, but says that a restore would bring it back, and it did. |
+| 4e807f8a+ | Five random histories of 151 to 401 commits over a large tree, imported by git's trees | Each commit listed as on the hub. |
+| 4e807f8a+ | 560 random changes to `.gitattributes` and its files, by the API and by git | Each fetch and clone passed git's check. |
+
+The kernel had no device mapper, so no whole device was made to hang.
+
+### Changed tests, read a second time
+
+| Change | Verdict |
+|---|---|
+| Repair's schedules count their writes over all seeds (89a482c8). | The check for losses is the same. The total that it asks for rose from 200 to 500, but one seed with no writes would now pass. |
+| `--branch absent` became `--branch refs/heads/absent` (db17c253). | As strict. A push now makes an absent branch, which has a test of its own. |
+| The purge during a resolve has two tests (2c858263). | Stricter, since it holds both paths at a gate. |
+| The story on disks collects once more if a pack is left. | Too lenient at first, since any leftover earned that. Now only a copy that landed later does. |
+| A pruned file is a 404 (9259364f). | As strict, since the code `Pruned` is still required. |
+| One holder reads a write back (5ee4e5bc). | The test keeps its old case, and adds two. |
+| Reused chunks are fetched once (0e2c43fb). | The new test counts bytes and round trips, where the old one looked at the cache. |

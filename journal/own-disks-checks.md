@@ -37,6 +37,5 @@ No run lost a file or gave wrong bytes. [The runs are listed](fault-runs.md#own-
 ## Not checked
 
 - A live clone of etcd beside its original. Only a copy of SQLite's file was tried, and etcd groups that went back in time.
-- Several disks on one machine under load, zones, TLS, and disks beside S3. Scenarios cover those without load.
-- A disk that hangs while its server answers.
+- Several disks on one machine under load. Scenarios cover that without load. [Later runs](fault-runs.md#zones-moves-between-s3-and-disks-and-teams-on-git) had zones, TLS, hanging disks, and disks beside S3.
 - Whether these checks catch a bug that is planted in the disks' code. Only wrong answers were planted, in the records.
