@@ -79,6 +79,10 @@ pub(super) async fn restore_around(
     }
     stage.move_store(new);
     stage.revive(&others).await?;
+    // A restore pauses the migration. The order must not go to the node that has the old metadata.
+    let mut nodes = stage.with_role(Role::Node).into_iter().zip(&stage.admin_urls);
+    let (_, url) = nodes.find(|(node, _)| node.name != forgotten.name).context("no other node")?;
+    Operator { admin_url: url.clone(), ..operator }.run(&["migrate", "resume"]).await?;
 
     sleep(length).await;
     stage.signal(forgotten, Signal::CONT);
