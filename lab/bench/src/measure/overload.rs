@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use lab_cluster::{ADMIN_TOKEN, Node};
+use lab_cluster::{ADMIN_TOKEN, DiskServers, Node};
 use lab_data::parse_bytes;
 use lab_driver::{Client, Content, Protocol};
 use lab_s3::{Config, Fault, S3, Verb};
@@ -51,6 +51,9 @@ pub(crate) struct Args {
     /// Keeps the packs in a bucket that answers only so many GETs a second.
     #[arg(long, value_name = "N")]
     store_gets: Option<u32>,
+    /// Keeps the packs on so many disk servers, which share the gateways' cores.
+    #[arg(long, value_name = "N", conflicts_with = "store_gets", value_parser = clap::value_parser!(u8).range(3..))]
+    disks: Option<u8>,
     /// How many accounts pull.
     #[arg(long, default_value_t = 64)]
     accounts: usize,
@@ -77,16 +80,18 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
     let cell = S3::start().await?;
     let config = Config::new("", &[&cell])?;
     let cache = format!("{}B", estate.cache_bytes() / args.nodes as u64);
+    let disks = DiskServers::start(args.disks.unwrap_or(0).into()).await?;
     let mut nodes: Vec<Node> = Vec::new();
     for _ in 0..args.nodes {
-        let mut node = Node::options().env("TESSERA_CACHE_MEMORY", &cache);
+        let node = if args.disks.is_some() { disks.node() } else { Node::options() };
+        let mut node = node.env("TESSERA_CACHE_MEMORY", &cache);
         if args.store_gets.is_some() {
             node = node.args(&config.arguments());
         }
         nodes.push(nodes.iter().take(1).fold(node, |node, it| node.beside(it)).start().await?);
     }
     let users = Users::new(estate, &nodes, args.accounts).await?;
-    confine(&mut nodes, args.cores).await?;
+    confine(&mut nodes, &disks, args.cores).await?;
     if let Some(gets) = args.store_gets {
         let mut busy_until = Instant::now();
         cell.misbehave(move |request| {
@@ -134,7 +139,8 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
         table.add(&case, "downloads held before", early_holds).at_most(0.0);
         let (of_capacity, of_pulls) = on_time(&during, 0, args.seconds);
         table.add(&case, "sent / capacity", gigabits(sent_bytes) / args.seconds as f64 / capacity);
-        table.add(&case, "on time / capacity", of_capacity).at_least(0.7_f64.min(0.7 * times));
+        let least = if times <= 2.0 { 0.8 * times.min(1.0) } else { 0.7 };
+        table.add(&case, "on time / capacity", of_capacity).at_least(least);
         table.add(&case, "pulls on time", of_pulls);
         table.add(&case, "downloads held", holds().await? - holds_before);
         let recovered = on_time(&after, SECONDS_AFTER.0, SECONDS_AFTER.1).1;
@@ -146,8 +152,8 @@ pub(crate) async fn run(args: Args) -> Result<Table> {
     Ok(table)
 }
 
-/// Restarts the nodes on the first few of our cores, and leaves those to them.
-async fn confine(nodes: &mut [Node], cores: usize) -> Result<()> {
+/// Restarts the nodes on the first few of our cores, and leaves those to them and the disk servers.
+async fn confine(nodes: &mut [Node], disks: &DiskServers, cores: usize) -> Result<()> {
     let allowed = sched_getaffinity(None)?;
     let all = (0..CpuSet::MAX_CPU).filter(|it| allowed.is_set(*it)).map(|it| it.to_string());
     let all = Vec::from_iter(all);
@@ -160,9 +166,12 @@ async fn confine(nodes: &mut [Node], cores: usize) -> Result<()> {
         launch.arguments.splice(0..0, ["-c".into(), theirs.as_str().into(), program.into()]);
         node.process.restart().await?;
     }
-    let pid = std::process::id().to_string();
-    let moved = Command::new("taskset").args(["-acp", &ours, &pid]).output().await?;
-    ensure!(moved.status.success(), "taskset failed: {moved:?}");
+    let servers = disks.servers.iter().map(|server| (&theirs, server.pid()));
+    for (cores, pid) in servers.chain([(&ours, std::process::id())]) {
+        let moved =
+            Command::new("taskset").args(["-acp", cores, &pid.to_string()]).output().await?;
+        ensure!(moved.status.success(), "taskset failed: {moved:?}");
+    }
     Ok(())
 }
 
