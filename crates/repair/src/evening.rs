@@ -39,13 +39,13 @@ impl Load<'_> {
     }
 
     fn may_give_any(&self, taker: &Self) -> bool {
-        self.may_give(taker, true) || self.may_give(taker, false)
+        self.may_give(taker, true, TOLERANCE) || self.may_give(taker, false, TOLERANCE)
     }
 
     /// Writers replace an open volume that is moved, so those go only to a disk that has next to nothing.
-    fn may_give(&self, taker: &Self, is_sealed: bool) -> bool {
+    fn may_give(&self, taker: &Self, is_sealed: bool, tolerance: f64) -> bool {
         let (ours, theirs, factor) = match is_sealed {
-            true => (self.sealed, taker.sealed, TOLERANCE),
+            true => (self.sealed, taker.sealed, tolerance),
             false => (self.volumes.len(), taker.volumes.len(), 2.0),
         };
         let is_uneven = self.share(ours) > factor * taker.share(theirs)
@@ -128,6 +128,7 @@ impl Planner<'_> {
     }
 
     /// A move that adds no triple, since the taker already shares a volume with the two disks that stay.
+    /// Such moves go on until the two are quite even, so that fewer triples are left half moved.
     fn move_to_known_triple(
         &self,
         loads: &BTreeMap<DiskId, Load>,
@@ -144,7 +145,7 @@ impl Planner<'_> {
                     .disks()
                     .find(|it| !pair.contains(it))
                     .filter(|it| !taken.contains(it))?;
-                Some((giver, (volume.id, self.plan_move(volume, loads.get(&giver)?, taker)?)))
+                Some((giver, (volume.id, self.plan_move(volume, loads.get(&giver)?, taker, 1.0)?)))
             })
         })
     }
@@ -160,11 +161,17 @@ impl Planner<'_> {
         triples
             .into_iter()
             .flatten()
-            .find_map(|it| Some((it.id, self.plan_move(it, giver, taker)?)))
+            .find_map(|it| Some((it.id, self.plan_move(it, giver, taker, TOLERANCE)?)))
     }
 
-    fn plan_move(&self, volume: &VolumeRecord, giver: &Load, taker: &Load) -> Option<Plan> {
-        if !giver.may_give(taker, volume.is_sealed) {
+    fn plan_move(
+        &self,
+        volume: &VolumeRecord,
+        giver: &Load,
+        taker: &Load,
+        tolerance: f64,
+    ) -> Option<Plan> {
+        if !giver.may_give(taker, volume.is_sealed, tolerance) {
             return None;
         }
         let others = others(volume, giver.disk.id);
@@ -238,7 +245,6 @@ mod tests {
         let counts = settle(&disks, &mut volumes);
         assert!(counts[90..].iter().all(|it| *it >= 45), "{counts:?}");
         let triples = BTreeSet::from_iter(volumes.iter().map(|it| BTreeSet::from_iter(it.disks())));
-        println!("{} triples", triples.len());
         assert!(triples.len() <= 180 + 40, "{} triples", triples.len());
     }
 

@@ -198,7 +198,8 @@ impl Cluster {
                 copying += POLL * u32::from(status.survey.moving > 0 && !is_done(&status));
                 turns_at_rest = if is_done(&status) { turns_at_rest + 1 } else { 0 };
                 ensure!(began.elapsed() < PATIENCE, "it does not end: {:?}", status.survey);
-                if (began.elapsed().as_secs() / POLL.as_secs()).is_multiple_of(12) {
+                // Only evening out goes by the free space, and it overshoots if that is many copies old.
+                if haste == HASTE_OTHERWISE {
                     self.report_space().await?;
                 }
             }
