@@ -138,6 +138,7 @@ The testers and reviewers that these pages name are models.
 | | [The main job on own disks](main-job-on-disks.md) | That the processor was the limit, and that `lto = "off"` only saves time. |
 | | [A cluster on one machine, and its busy cell](busy-cells.md) | That the disk was the limit, and that a quicker build would do for measuring. |
 | | [What an idle node costs](idle-nodes.md) | |
+| | [A thousand nodes on a thousand disks](a-thousand-disks.md) | That what one node asks shows what all ask as they start together. |
 | | [The main job on separate machines](separate-machines.md) | That front gateways carry few bytes. |
 | | [Where a busy machine's round trips wait](queues.md) | That a gateway's link was full, and that there was a queue at all. |
 | | [The main job on 264 machines](264-machines.md) | That a low enough load would be on time. |
