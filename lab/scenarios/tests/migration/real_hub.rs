@@ -239,7 +239,9 @@ async fn unchanged_folders_are_skipped_again_after_commits_that_changed_everythi
     let folder = tempfile::tempdir()?;
     let options =
         Options { users: vec!["ada:hf_ada".parse()?], ..Options::new(folder.path(), LEGACY_TOKEN) };
-    let hub = GitBackedHub::start_with(options)?;
+    // With git, these commits would not be listed at all.
+    let quirks = Quirks { no_git_transport: true, ..Quirks::default() };
+    let hub = GitBackedHub::start_with(Options { quirks, ..options })?;
     let git = hub.create(ID)?;
     for version in 0..11 {
         let paths = (0..1100).map(|number| format!("data/{}/{number}", number % 11));
