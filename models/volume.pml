@@ -16,6 +16,11 @@
  * Each -DBUG_* removes one rule, and must break one of them. */
 #define ORIGINAL 5                           /* disk 0, once a clone has taken its place */
 #define NOWHERE 6
+#if defined(WITH_TWO_REPAIRERS) || defined(BUG_SWAP_UNCONDITIONAL)
+#define MAY_GARBLE false                     /* or there would be five times as many states */
+#else
+#define MAY_GARBLE true
+#endif
 #define IN(set, d) ((set >> d) & 1)
 #define COUNT(set) (IN(set, 0) + IN(set, 1) + IN(set, 2) + IN(set, 3) + IN(set, 4))
 
@@ -39,11 +44,11 @@ inline put(d, isReadBack) {
     assert(!IN(listed, writingAt));
     if
     :: !isGarbledEverywhere -> has = has | 1 << writingAt
-    :: isGarbledEverywhere || isReadBack -> garbled = garbled | 1 << writingAt;
+    :: MAY_GARBLE && (isGarbledEverywhere || isReadBack) -> garbled = garbled | 1 << writingAt;
 #ifndef BUG_UNCHECKED_WRITE
        if :: isReadBack -> goto done :: else fi
 #endif
-    :: !isReadBack && faults < 2 -> faults++; garbled = garbled | 1 << writingAt; harmed = harmed | 1 << writingAt
+    :: MAY_GARBLE && !isReadBack && faults < 2 -> faults++; garbled = garbled | 1 << writingAt; harmed = harmed | 1 << writingAt
     fi;
     writingAt = NOWHERE }
 }
@@ -53,8 +58,8 @@ active proctype writer() {
   bool isGarbledEverywhere;                  /* by a cause that all three holders share */
   atomic {
     if :: first = 0 :: isCloned -> first = ORIGINAL fi;
-    if :: skip :: isGarbledEverywhere = true fi;
-    select(reader : 0 .. 2) };
+    if :: skip :: isGarbledEverywhere = MAY_GARBLE fi;
+    if :: skip :: MAY_GARBLE -> select(reader : 1 .. 2) fi };
   put(first, reader == 0);
   put(1, reader == 1);
 #ifndef BUG_TWO_ACKNOWLEDGEMENTS
