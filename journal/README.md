@@ -131,6 +131,8 @@ The testers and reviewers that these pages name are models.
 | | [The places: logs on five disks](places.md) | That 3,000 random schedules leave nothing for a model to find. |
 | | [Restoring on own disks](restoring-on-disks.md) | That the disks which survive are enough to write a claim. |
 | | [The disk server and its protocol](own-disks-server.md) | That a label needs only two marks, and that a holder must be told what to do. |
+| | [What a write costs on own disks](own-disks-writes.md) | That checksums cost their arithmetic, and not their passes over memory. |
+| | [The second key, and other holes of own disks](own-disks-holes.md) | That no gateway ever writes an entry of a log twice. |
 | | [Repair on own disks](own-disks-repair.md) | That free space says which disk should give volumes away. |
 | | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |
 | | [One format level](format-level.md) | That an embedded store's processes are upgraded together. |

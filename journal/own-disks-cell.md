@@ -9,7 +9,7 @@ This page is about the node's half of the real thing: where a pack goes, when a 
 |---|---|---|
 | Daemons | Monitors, a manager, an OSD for each disk, and S3 gateways | One `tessera disk serve` for each machine |
 | Where an object is | Computed from its name and the cluster's map | Its key names a volume, and one record in etcd names three disks |
-| A write's way | Node, gateway, primary, two replicas, and then all the way back to be checked | Node to three holders, each of which reads it back itself |
+| A write's way | Node, gateway, primary, two replicas, and then all the way back to be checked | Node to three holders, one of which reads it back itself |
 | Its checksum | MD5, about a core for each 600 MB/s | CRC-64, and a CRC-32 for each 32 KiB on the disk |
 | A read's way | Through a gateway to the primary | To any holder, and on the same machine if there is one |
 | A frozen daemon | Cold reads wait for `osd_heartbeat_grace`, 20 s by default and 3 s as we set it | The first read waits 0.3 s, and the first write 1.6 s |
@@ -86,5 +86,5 @@ On a laboratory cluster of four disks and three nodes without caches, in a debug
 - **A repair listed each cell for the pack's other objects.** On disks that asks every volume, from within an upload. Such a repair now looks only in the trash there. `check` and a restore still list, so they still find strays.
 - **Rot had to be caught on the holder.** The store reads an object three times before it calls a chunk lost. A node that prefers its own disk would have read the same bad copy each time, with two good ones beside it.
   Frames with checksums turn rot into an error, on which the cell asks the next holder.
-- **Chunks that an upload reuses are still read back across the network,** and so are packs that the scrub checks. In the trial, moving read-backs to the holder saved a tenth of the traffic and no processor time.
+- **Chunks that an upload reuses were read back across the network,** until [holders checked them](own-disks-writes.md). In the trial, moving read-backs to the holder saved a tenth of the traffic and no processor time.
 - **A deletion succeeds with two holders.** Waiting for the third would stop collection whenever a disk is away, which in a large cluster is always. What it keeps is a stray that no record names.

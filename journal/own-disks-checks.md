@@ -26,8 +26,8 @@ No run lost a file or gave wrong bytes. [The runs are listed](fault-runs.md#own-
 | A node with a wrong key waited for ever, and said only that the logs had no disks. | The log of the act `locks` | Fixed |
 | `disks give-up` could not be repeated after a lost answer. | Torture | Fixed |
 | With three of the logs' disks lost, the guide said to run `check`, which then waited in silence. | Following the guide | The guide now names the step before it. |
-| A disk server joins a fresh copy of the metadata, and the original then refuses its disk. | A script | Open |
-| If disk servers are not restarted in a restore, uploads hang until their next mark. | The act `restores` | The guide has the step. |
+| A disk server joins a fresh copy of the metadata, and the original then refuses its disk. | A script | [Fixed](own-disks-holes.md) for a file |
+| If disk servers are not restarted in a restore, uploads hang until their next mark. | The act `restores` | [Fixed](own-disks-holes.md) |
 
 ## Wrong guesses
 

@@ -2,19 +2,20 @@
 
 Packs are to lie on the cluster's own disks, in three copies, with no S3 anywhere. From then on a lost pack is our fault alone, so the models came before any code.
 This page says which rules the code must keep, and why each is there.
-[The server](own-disks-server.md) and [repair](own-disks-repair.md) say where their code goes beyond the models.
+[Repair](own-disks-repair.md) says where its code goes beyond the models.
 
 | Model | What it covers | States | Planted bugs, all caught |
 |---|---|---|---|
-| `volume.pml` | Writing, sealing, repair and deletion, under two faults | 389,000; 50.8 million with two repairers | 12 |
-| `disk_age.pml` | Empty, old, cloned and swapped disks, and what counts as an absence | 1.3 million | 4 |
+| `volume.pml` | Writing, sealing, repair and deletion, under two faults | 1.9 million; 48 million with two repairers | 12 |
+| `disk_age.pml` | Empty, old, cloned and swapped disks, and what counts as an absence | 11.8 million | 5 |
 | `disk_logs.pml` | Logs on five places, deleting an entry, and replacing a place | 1.3 million | 5 |
 | `disk_restore.pml` | A restore after volumes have moved | 7,220 | 6 |
 | `disk_return.pml` | Disks that a restore did not find, and that return | 2,760 | 5 |
+| `disk_drain.pml` | When a disk may be called drained | 43 | 3 |
 
 ## The rules
 
-**A write** is acknowledged once all three holders have synced it and checked it. A holder looks at its seal again in the step that gives the object its name, since a seal can arrive while the bytes are being written.
+**A write** is acknowledged once all three holders have synced it, and one has read it back. A seal that arrives while the bytes are being written waits for them.
 
 **A repair** goes in this order.
 
@@ -26,7 +27,7 @@ This page says which rules the code must keep, and why each is there.
 
 **A holder erases a volume** only on an order in the record, which names the generation that it holds. It erases nothing for being unnamed, or for want of a record.
 
-**A disk's label** has its id and two random marks. At its start and on a timer, the server syncs a new mark, and swaps it for the last in etcd. An empty disk gets a new id, and requests name the id.
+**A disk's label** has its id, the last random mark that it saw in etcd, and all that it has made since. At its start and on a timer, the server syncs a new mark, and swaps it for the last in etcd. An empty disk gets a new id, and requests name the id.
 An absence needs two holders that have proved their age.
 
 **A log's entry** needs three of five places, and so do its tombstone and a read. To replace a place, close the old list at three places, give the newcomer what those had, and only then publish the new list.

@@ -8,7 +8,7 @@ A trial without any of that took 1.3 cores at 20 Gb/s, where Ceph took 7.0. The 
 The simulation must run the real rules, so they are written once, in `holder/`, over any `Bucket`. On files that is the embedded store's directory, which already
 syncs, renames, writes past the cache and keeps a reserve. It gained only direct reads. A separate disk in memory would have been a second statement of the rules, and the tested one would not have been the shipped one.
 
-A bucket's `put` has no step in which to look at a seal. The model looks again as the object gets its name. The code instead has a seal **wait** for the writes under way, so none gets a name after the seal has been answered.
+A bucket's `put` has no step in which to look at a seal. The first model looked again as the object got its name. The code, and now the model, has a seal **wait** for the writes under way, so none gets a name after the seal has been answered.
 That needs writes which cannot be dropped half way, so each runs in a task of its own.
 
 Each call is also a value, and whatever carries values is a disk. So the wire, the simulation and a test's faults are one function each.
@@ -27,7 +27,7 @@ Two cases came up that the models do not have.
 - **What an old disk is.** The design called it "a source for repair and nothing more", which would have been a third kind of disk for every caller. Instead it takes a new id, and adds itself to its volumes' records as an incomplete holder.
   The repair already knows those, and completing one copies only what it lacks. The same rule serves a clone, a disk that was given up, and one that a restore did not find.
 
-**A wrong guess:** that a label needs two marks, as in the model. A swap that timed out can land after the server has drawn the next mark, and the true disk would then have called itself old. That is safe, and costs a needless repair.
+**A wrong guess:** that a label needs two marks, as in the first model. A swap that timed out can land after the server has drawn the next mark, and the true disk would then have called itself old. That is safe, and costs a needless repair.
 The label keeps every mark since the last one that it saw in etcd. For the same reason a disk that is *newer* than etcd never changes its id: metadata that is half restored would otherwise retire every disk at once.
 
 ## Checksums on the disk
@@ -73,7 +73,7 @@ Now the object's checksum is made from the frames' own, and the wire leaves a re
 
 What is left, by reasoning and one short profile:
 
-- A write is also read back, which the floor is not, and is copied once into aligned memory. Receiving it straight into frames would save that copy.
+- A write is also read back, which the floor is not, and is copied once into aligned memory. [Both have since been cut](own-disks-writes.md).
 - A short read costs about 120 µs more than its system calls. It opens its file, and goes to a blocking thread and back. `io_uring` and a cache of open files would save most of that.
 
-Neither was built. In one run of the main job at 30 Gb/s, the disk servers took 2.7 cores, beside 15.1 for the nodes and 3.6 for etcd.
+The second was not built. In one run of the main job at 30 Gb/s, the disk servers took 2.7 cores, beside 15.1 for the nodes and 3.6 for etcd.

@@ -1,10 +1,16 @@
 //! Disks that come back empty, old, cloned, swapped or foreign, and stores that come back from a backup.
 
+use std::future::pending;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use tessera_disk::*;
-use tessera_metadata::{Identity, Metadata};
+use tessera_metadata::engine::{Change, Engine, Entry, Page, Verdict};
+use tessera_metadata::{Identity, Metadata, Partition};
 use tessera_objects::Bucket;
+use tokio::time::timeout;
 
 use crate::rig::*;
 
@@ -145,4 +151,40 @@ async fn after_a_restore_disks_keep_their_ids_and_tell_the_store_of_their_volume
     assert!(record.holding(ids[0]).is_none() && record.holding(ids[3]).is_some());
     assert!(rig.read(later).await.is_sealed);
     assert_eq!(rig.disk(0).list(later, "").await.unwrap().len(), 1);
+}
+
+/// A store that has been lost, and answers nothing.
+struct Gone;
+
+#[tessera_runtime::boxed]
+impl Engine for Gone {
+    async fn get_many(
+        &self,
+        _: Partition,
+        _: Vec<Bytes>,
+    ) -> tessera_metadata::Result<Vec<Option<Entry>>> {
+        pending().await
+    }
+
+    async fn scan(
+        &self,
+        _: Partition,
+        _: Range<Bytes>,
+        _: usize,
+    ) -> tessera_metadata::Result<Page> {
+        pending().await
+    }
+
+    async fn commit(&self, _: Partition, _: Change) -> tessera_metadata::Result<Verdict> {
+        pending().await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_that_waits_for_a_lost_store_does_not_hold_up_the_next() {
+    let _simulation = tessera_runtime::simulation::enter(1, None);
+    let (rig, second) = (Rig::in_memory().await, Duration::from_secs(1));
+    let lost = Membership { metadata: Metadata::new(Arc::new(Gone), 4), ..rig.membership.clone() };
+    timeout(second, rig.bays[0].prove(&lost)).await.unwrap_err();
+    timeout(second, rig.prove(0)).await.unwrap().unwrap();
 }

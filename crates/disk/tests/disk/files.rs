@@ -56,6 +56,15 @@ async fn a_disk_that_is_emptied_under_its_server_denies_nothing_and_starts_afres
 }
 
 #[tokio::test]
+async fn a_place_goes_by_no_earlier_look_at_its_label() {
+    let rig = Rig::in_memory().await;
+    let (disk, id) = (rig.disk(0), rig.id(0));
+    disk.ask_place(Bytes::new()).await.unwrap();
+    rig.buckets[0].delete("label").await.unwrap();
+    assert_eq!(disk.ask_place(Bytes::new()).await, Err(Error::NoSuchDisk { disk: id }));
+}
+
+#[tokio::test]
 async fn a_folder_that_is_missing_or_served_already_is_refused() {
     let rig = Rig::on_files().await;
     for (path, hint) in [("", "served already"), ("missing", "mount the disk")] {

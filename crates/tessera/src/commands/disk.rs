@@ -11,15 +11,9 @@ Examples:
   tessera disk serve --config /etc/tessera.toml --disk /mnt/a/tessera --zone rack-2";
 
 /// Serve this machine's disks to the cluster. `tessera disks` manages them all
-#[derive(clap::Args)]
-#[command(after_help = EXAMPLES)]
-pub(crate) struct Args {
-    #[command(subcommand)]
-    verb: Verb,
-}
-
 #[derive(clap::Subcommand)]
-enum Verb {
+#[command(after_help = EXAMPLES)]
+pub(crate) enum Verb {
     /// Run a disk server. An empty disk joins the store by itself
     ///
     /// It needs TESSERA_DISK_KEY and TESSERA_DISK_DELETE_KEY, and waits until there is a store. It can
@@ -28,6 +22,6 @@ enum Verb {
     Serve(Box<DiskServer>),
 }
 
-pub(crate) async fn run(Args { verb: Verb::Serve(settings) }: Args, output: Output) -> Result<()> {
+pub(crate) async fn run(Verb::Serve(settings): Verb, output: Output) -> Result<()> {
     crate::node::disk_server::run(*settings, output).await
 }

@@ -69,7 +69,8 @@ pub(crate) enum Command {
     Block(block::Args),
     Audit(audit::Args),
     Cell(cell::Args),
-    Disk(disk::Args),
+    #[command(subcommand)]
+    Disk(disk::Verb),
     Disks(disks::Args),
     Backup(backup::Args),
     Etcd(etcd::Args),
@@ -104,7 +105,7 @@ impl Command {
             Self::Block(args) => block::run(args, output).await,
             Self::Audit(args) => audit::run(args, output).await,
             Self::Cell(args) => cell::run(args, output).await,
-            Self::Disk(args) => disk::run(args, output).await,
+            Self::Disk(verb) => disk::run(verb, output).await,
             Self::Disks(args) => disks::run(args, output).await,
             Self::Backup(args) => backup::run(args, output).await,
             Self::Etcd(args) => etcd::run(args, output).await,

@@ -19,7 +19,7 @@ use rustix::fs::OFlags;
 use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 use tessera_disk::{
-    ClientSettings, Connector, DiskId, DiskRecord, Key, Object, VolumeRecord, WireConnector,
+    COPIES, ClientSettings, Connector, DiskId, DiskRecord, Key, Object, VolumeRecord, WireConnector,
 };
 use tessera_metadata::{Metadata, SqliteEngine};
 use tokio::time::{Instant, sleep};
@@ -72,7 +72,10 @@ pub(super) async fn run(Args { bytes, depth }: Args) -> Result<Table> {
         let call = |number: usize| async move {
             let name = (number % objects).to_string();
             let Some(length) = read_bytes else {
-                return Ok(disk.put(volume, &name, object.clone()).await.map(drop)?);
+                // One holder of each three reads an object back.
+                let (object, is_reader) = (object.clone(), number.is_multiple_of(COPIES));
+                let object = if is_reader { object } else { object.without_read_back() };
+                return Ok(disk.put(volume, &name, object).await.map(drop)?);
             };
             let start = rand::random_range(0..=OBJECT_BYTES - length);
             let found = disk.get(volume, &name, start as u64..(start + length) as u64).await?;
