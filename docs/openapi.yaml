@@ -879,6 +879,7 @@ components:
         unreached: { type: [array, "null"], items: { type: string } }
         objection: { type: [string, "null"] }
         format_level: { type: integer }
+        has_disk_key: { type: boolean }
         state: { type: string, enum: [live, draining, silent, unready] }
         started_at: { type: integer }
         seen_at: { type: integer }
