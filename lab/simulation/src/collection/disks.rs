@@ -13,18 +13,21 @@ use tessera_disk::{COPIES, DiskRecord, VolumeRecord};
 use tessera_objects::{Cell, Markers, Place};
 use tessera_ownership::DiskPlaces;
 use tessera_repair::{Repair, Settings};
+use tessera_store::Trashed;
 use tokio::time::{sleep, timeout};
 
 use super::{Plot, SETTLING, collect};
 use crate::Promise;
 use crate::dice::{below, chance};
-use crate::disks::Disks;
+use crate::disks::{Disks, volume_of};
 use crate::fault_profile::FaultInjector;
 use crate::node::Node;
+use crate::promises::reachable;
 use crate::world::{World, at_once};
 
 const STORM: Duration = Duration::from_secs(30);
 const LONGEST_HEALING: Duration = Duration::from_secs(600);
+const SECONDS_UNTIL_COLLECTION: u32 = 60;
 
 pub(crate) async fn tell(world: &Arc<World>) {
     world.climate.add_outages();
@@ -87,8 +90,11 @@ async fn repeat<F: Future>(work: impl Fn() -> F) {
 async fn in_order(world: &Arc<World>, disks: &Disks, work: impl AsyncFnOnce()) {
     disks.start_all(world);
     let healing = async {
-        loop {
+        for second in 1.. {
             sleep(Duration::from_secs(1)).await;
+            if second == SECONDS_UNTIL_COLLECTION && is_held_up_by_trash(world, disks) {
+                collect(&Node::start(world, "tidier"), Duration::ZERO, Duration::ZERO).await;
+            }
             disks.give_up_the_lost(world).await;
             if disorder(world, disks).is_none() {
                 break;
@@ -108,16 +114,26 @@ async fn in_order(world: &Arc<World>, disks: &Disks, work: impl AsyncFnOnce()) {
     }
 }
 
+fn is_whole(volume: &VolumeRecord, disks: &Disks) -> bool {
+    let is_kept = volume.holders.iter().all(|it| it.is_complete && disks.is_served(it.disk));
+    is_kept && volume.holders.len() == COPIES && volume.disks().count() == COPIES
+}
+
+/// If a deletion has broken off and left only a rotten copy, a repair rightly waits for the next collection.
+fn is_held_up_by_trash(world: &World, disks: &Disks) -> bool {
+    reachable::all::<Trashed>(world).iter().any(|(_, trashed)| {
+        let volume =
+            at_once(VolumeRecord::read(&world.truth, volume_of(&trashed.value.object.name)));
+        volume.is_some_and(|it| !is_whole(&it.value, disks))
+    })
+}
+
 fn disorder(world: &World, disks: &Disks) -> Option<String> {
-    let is_whole = |it: &VolumeRecord| {
-        let is_kept = it.holders.iter().all(|it| it.is_complete && disks.is_served(it.disk));
-        is_kept && it.holders.len() == COPIES && it.disks().count() == COPIES
-    };
     let (volumes, all) =
         (at_once(VolumeRecord::all(&world.truth)), at_once(DiskRecord::all(&world.truth)));
     let places = at_once(DiskPlaces::disks(&world.truth));
     let served = Vec::from_iter(all.iter().filter(|it| disks.is_served(it.id)));
-    if let Some(volume) = volumes.iter().find(|it| !is_whole(&it.value)) {
+    if let Some(volume) = volumes.iter().find(|it| !is_whole(&it.value, disks)) {
         Some(format!("a volume stays as {:?}", volume.value))
     } else if let Some(disk) = served.iter().find(|it| !it.takes_volumes()) {
         Some(format!("a disk stays as {disk:?}"))

@@ -185,7 +185,7 @@ impl Disks {
     }
 }
 
-fn volume_of(name: &str) -> VolumeId {
+pub(crate) fn volume_of(name: &str) -> VolumeId {
     volume_in(name).expect("it lies in a volume").parse().expect("it is an id")
 }
 
