@@ -73,3 +73,19 @@ That took 1.36 and 1.64 times the legacy hub's time. The client still waits whil
 
 A first push to the far bucket peaked at 797 MiB, of which 415 was the allocator's heap, which keeps freed pages for ten seconds. Ranges from S3 now go into the arena, which gave 710 to 751.
 Then short stretches were given 8 steps at once, and a new pack's read-back 6 requests in place of 12.
+
+| Peak MiB less the cached chunks, 2 GB to the far bucket | aws | `tessera push` | The node's processor seconds for the two cold downloads |
+|---|---|---|---|
+| As it is | 701 | 611 | 3.1 and 2.5 |
+| With `MIMALLOC_PURGE_DELAY=0` | 412 | 489 | 4.0 and 3.3 |
+
+So the rest of the miss is memory that has been freed. Giving it back at once meets the target, and cost downloads 30% more processor time in that one run, so it was not done.
+Receiving bodies into the arena would probably do the same for nothing.
+
+## What is left
+
+Most targets for speed are still missed, by 1 to 28%, and no run had a quiet machine or 10 GB. These are the next things to try.
+
+- A part's PUT waits for the MD5 of its whole pack, and its read-back for the PUT. A cell with `checksum = "crc64nvme"` spares the first.
+- A small file's root and hint could share their transactions with those of its neighbours.
+- Small files by aws, git-lfs or `hf` without Xet take 2 to 11 times MinIO's time on a far bucket, for 200 files. Each has a pack and a notice of its own, and few go at once.
