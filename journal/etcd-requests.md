@@ -17,14 +17,17 @@ etcd is to take 1.6 cores at 14 Gb/s, and takes 3.1 to 3.4. **That is still miss
 
 ## What changed
 
-The gains are counted from the code and from that trace, and were not timed.
+The gains are counted from the code, from that trace and in tests. None was timed on a cluster.
 
 | Change | Spares |
 |---|---|
 | The worker that ends a repository's last strand goes on to its switch, and then to its sweep. It posts a notice only if it has no room. If it dies, the notice for the end of its lease leads to the job. | Up to six commits for each repository, all to the shared boards |
 | A strand's report of its progress also renews its lease. | A commit in 3.3 s, while files end often |
 | A worker leaves its claim on a file that it has stored. Everyone looks at the root first, and the switch drops all claims at once. | A commit for each file of over 10 MiB, which the next file had waited for |
+| The windows that have piled up behind a write share its read of hints, and an import's claims. Only an absence is remembered, and a claim is still conditional. | For an import of 32 MiB whose bytes are all there, four of ten trips for hints. For a push of 40 MB in the simulation, 5 of 215 ms. Nothing while the bytes are the slower. |
 | An owner's repositories of all kinds are listed side by side, and a short page ends a listing. | Three of five trips. A new token lists each of its owners three times. |
+
+Looking ahead at first changed nothing for migration. A resumable import passed its blocks to the writer one at a time, so that saw no window ahead, and had never read reused chunks back early either.
 
 `verify` now reads tokens a page at a time. It holds only their ids, texts and users' names, and the records that it must report. It looks for owners without a token 128 tokens at a time, where it took one, and stops once each has one.
 

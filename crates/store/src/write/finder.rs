@@ -47,6 +47,8 @@ pub(super) struct Finder<'a> {
     /// Present for an import.
     other_imports: Option<&'a ConcurrentImports<'a>>,
     ended: Ended,
+    /// Samples of later windows that were found to have no hint, which need not be read again.
+    without_hints: BTreeSet<Hash>,
     sources: Vec<Source>,
     /// The repositories whose recent files have been tried.
     visited: BTreeSet<RepositoryId>,
@@ -82,6 +84,7 @@ impl<'a> Finder<'a> {
             size,
             other_imports,
             ended: Ended::new(),
+            without_hints: BTreeSet::new(),
             sources: Vec::new(),
             visited: BTreeSet::new(),
             damaged: Vec::new(),
@@ -141,21 +144,33 @@ impl<'a> Finder<'a> {
     }
 
     /// Adds to `known` whatever may hold the chunks of a window that starts at `offset`, and to
-    /// `seen` the hints that this took.
+    /// `seen` the hints that this took. The windows `ahead` share its trips to the metadata, so a write
+    /// that falls behind its bytes makes fewer.
     pub(super) async fn look_for(
         &mut self,
         (window, offset): (&[Chunk], u64),
+        ahead: &[&[Chunk]],
         known: &mut Known,
         seen: &mut BTreeMap<Hash, SeenHint>,
     ) -> Result<()> {
+        let (mut later, mut start) = (Vec::new(), offset + bytes_in(window));
+        for window in ahead {
+            later.extend(unknown_samples(window, start..self.size, known));
+            start += bytes_in(window);
+        }
         for _ in 0..MAX_SEARCHES {
-            within_limit(self.search(window, offset, known, seen)).await?;
+            within_limit(self.search((window, offset), &later, known, seen)).await?;
             let Some(other_imports) = self.other_imports else { break };
-            let unknown = unknown_samples(window, offset..self.size, known);
+            let mut unknown = unknown_samples(window, offset..self.size, known);
+            unknown.extend(later.iter().filter(|(chunk, _)| {
+                self.without_hints.contains(chunk) && known.place_of(chunk).is_none()
+            }));
             if other_imports.claim(&unknown, seen, &mut self.ended).await.unwrap_or(true) {
                 break;
             }
+            self.without_hints.clear();
         }
+        window.iter().for_each(|chunk| _ = self.without_hints.remove(&chunk.hash));
         Ok(())
     }
 
@@ -172,8 +187,8 @@ impl<'a> Finder<'a> {
 
     async fn search(
         &mut self,
-        window: &[Chunk],
-        offset: u64,
+        (window, offset): (&[Chunk], u64),
+        later: &[(Hash, u64)],
         known: &mut Known,
         seen: &mut BTreeMap<Hash, SeenHint>,
     ) -> Result<()> {
@@ -182,10 +197,25 @@ impl<'a> Finder<'a> {
             self.open(vec![best], 0).await?;
             self.follow(offset, known).await?;
         }
-        let (chunks, offsets): (Vec<_>, Vec<_>) =
-            unknown_samples(window, offset..self.size, known).into_iter().unzip();
-        seen.extend(chunks.iter().copied().zip(self.store.hints(&chunks).await));
-        for (chunk, at) in chunks.iter().zip(offsets) {
+        let mut samples = unknown_samples(window, offset..self.size, known);
+        samples.retain(|(chunk, _)| !self.without_hints.contains(chunk));
+        let later = later.iter().filter(|(chunk, _)| {
+            !samples.is_empty()
+                && !self.without_hints.contains(chunk)
+                && known.place_of(chunk).is_none()
+        });
+        let chunks = Vec::from_iter(samples.iter().chain(later).map(|(chunk, _)| *chunk));
+        for (place, (chunk, hint)) in chunks.iter().zip(self.store.hints(&chunks).await).enumerate()
+        {
+            let is_later = place >= samples.len();
+            if is_later && hint.is_none() {
+                self.without_hints.insert(*chunk);
+            }
+            if !is_later || hint.is_none() {
+                seen.insert(*chunk, hint);
+            }
+        }
+        for &(ref chunk, at) in &samples {
             let repository = self.records.repository;
             for holders in seen[chunk].iter().flat_map(|hint| hint.value.in_turn(repository)) {
                 if known.place_of(chunk).is_none() {
@@ -361,6 +391,10 @@ async fn within_limit(search: impl Future<Output = Result<()>>) -> Result<()> {
         Ok(Ok(())) => {}
     }
     Ok(())
+}
+
+fn bytes_in(window: &[Chunk]) -> u64 {
+    window.iter().map(|chunk| chunk.plain.len() as u64).sum()
 }
 
 /// The chunks of a window that are worth asking about, each with its offset in the file. The window

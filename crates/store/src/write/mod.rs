@@ -73,7 +73,7 @@ use crate::{Error, FileId, Origin, Recent, RepositoryId, Result, Root, Store};
 pub(crate) const EMBEDDED_BYTES: u64 = 2 << 10;
 /// A smaller import is over sooner than it could tell the others of itself.
 const CLAIMING_BYTES: u64 = 512 << 10;
-/// While memory is plentiful, the reused chunks of so many further windows are being read back.
+/// While memory is plentiful, so many further windows have their hints looked up, and their reused chunks read back.
 const WINDOWS_AHEAD: usize = 6;
 /// How many other uploads one window may wait for.
 const MAX_LEADERS: usize = 16;
@@ -439,8 +439,16 @@ impl<'a> Writer<'a> {
         if let Some(inspector) = &mut self.inspector {
             inspector.begin(self.store, &window, &self.known);
         }
+        let store = self.store;
+        let ahead = || if store.0.memory.is_plentiful() { WINDOWS_AHEAD } else { 0 };
+        let windows_ahead = Vec::from_iter(later.ahead(ahead()));
         self.finder
-            .look_for((&window, self.offset), &mut self.known, &mut self.samples.seen)
+            .look_for(
+                (&window, self.offset),
+                &windows_ahead,
+                &mut self.known,
+                &mut self.samples.seen,
+            )
             .await?;
         if let Some(seams) = &mut self.seams {
             let sources = self.finder.learned();
@@ -451,8 +459,7 @@ impl<'a> Writer<'a> {
         }
         self.follow_others(&window).await?;
         if let Some(inspector) = &mut self.inspector {
-            let ahead = if self.store.0.memory.is_plentiful() { WINDOWS_AHEAD } else { 0 };
-            for chunks in [&window[..]].into_iter().chain(later.ahead(ahead)) {
+            for chunks in [&window[..]].into_iter().chain(later.ahead(ahead())) {
                 inspector.begin(self.store, chunks, &self.known);
             }
             inspector.look_at(self.store, &window, &mut self.known).await;

@@ -156,11 +156,12 @@ impl Resumable {
         }
         let (store, rest) = (writer.store, writer.offset..size);
         let interval = store.0.settings.resume_bytes.max(size / MAX_SAVES);
-        let (chunks, mut cut) = mpsc::channel(MAX_BLOCKS_AHEAD);
+        // The writer can look ahead only at what has been passed on to it.
+        let (chunks, mut cut) = mpsc::channel(MAX_BLOCKS_AHEAD / 2);
         let place = async {
             let mut recent = Some(recent);
             loop {
-                let (passed, to_place) = mpsc::channel(1);
+                let (passed, to_place) = mpsc::channel(MAX_BLOCKS_AHEAD / 2);
                 let stretch = writer.offset..writer.offset.saturating_add(interval);
                 futures::try_join!(
                     pass_on(&self.trail, stretch, &mut cut, passed).map(Ok),

@@ -12,6 +12,7 @@ mod fingerprints;
 mod fixture;
 mod glances;
 mod late_answers;
+mod looking_ahead;
 mod lost_replies;
 mod moved_pins;
 mod parts;

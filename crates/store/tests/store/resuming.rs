@@ -25,7 +25,7 @@ fn id_of(content: &[u8]) -> FileId {
     FileId { repository: repository("ada"), sha256: Sha256::of(content) }
 }
 
-fn body(
+pub(crate) fn body(
     mut prefix: Prefix,
     bytes: &[u8],
 ) -> impl Stream<Item = Result<HashedBlock, Infallible>> + Send + use<> {
