@@ -13,3 +13,6 @@ Cutting the ids to 40 digits was considered, since git takes any unique prefix. 
 **Left.** A request with a body is refused in words, since the gateway has read the body by the time that it learns the format. That covers commits, `paths-info` and git-lfs.
 
 **Test.** `git_objects::a_repository_in_the_sha256_format_is_read_and_named_and_stops_no_other`.
+
+**The first script no longer applies.** It lengthens every id of one repository, in all answers. The laboratory's hub now gives new repositories the same first commit, so the script also spoils the ordinary one.
+It holds if it lengthens only the commit that they do not share.

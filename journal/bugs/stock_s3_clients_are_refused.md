@@ -8,6 +8,6 @@
 
 **Fix.** Such options are accepted by every operation that takes them, by the model in botocore 1.45. An object's annotations are listed as none. A 416 has its type and `ActualObjectSize`. An unusable range gets the whole object. That one checksum is passed over in a query, and nowhere else.
 
-**Test.** `options_that_are_met_already_are_accepted`, `ranges_are_answered_as_clients_expect` and `only_a_urls_checksum_of_no_bytes_is_passed_over`. They send those clients' requests. `training_tools` runs aws 2.36.47 and the connector's client themselves. Its test with PyTorch 2.13, which is run by hand, saved a checkpoint from three ranks and loaded it into two and into one.
+**Test.** `options_that_are_met_already_are_accepted`, `ranges_are_answered_as_clients_expect` and `only_a_urls_checksum_of_no_bytes_is_passed_over`. They send those clients' requests. `training_tools` runs aws 2.36.47 and the connector's client themselves. Its test with PyTorch 2.13, which is run by hand, saved a checkpoint from three ranks and loaded it into two and into one. s3fs-fuse 1.90 was run once: it moved a file of 30 MB, changed its mode and moved its folder.
 
 **Cost.** A URL that was presigned for an empty body by its CRC32 alone takes any body.
