@@ -17,7 +17,7 @@ etcd is to take 1.6 cores at 14 Gb/s, and takes 3.1 to 3.4. **That is still miss
 
 ## What changed
 
-The gains are counted from the code, from that trace and in tests. None was timed on a cluster.
+Each gain is counted from the code, from that trace or in a test. None was timed on a cluster.
 
 | Change | Spares |
 |---|---|
@@ -30,6 +30,9 @@ The gains are counted from the code, from that trace and in tests. None was time
 Looking ahead at first changed nothing for migration. A resumable import passed its blocks to the writer one at a time, so that saw no window ahead, and had never read reused chunks back early either.
 
 `verify` now reads tokens a page at a time. It holds only their ids, texts and users' names, and the records that it must report. It looks for owners without a token 128 tokens at a time, where it took one, and stops once each has one.
+
+The same run with `f1d5439f`, which has all of this but the looking ahead, made 4,863 batches in place of 5,018. Commits of jobs fell from 200 to 165, and migration's others from 116 to 97.
+Those of hints and files rose from 632 to 663, so all commits fell by only 3%. A short pull took 2.5 trips, and 9 at most, and a whole-file push 24, much as before. Each is a single run.
 
 ## etcd's settings
 

@@ -35,6 +35,7 @@ etcd has no call that only syncs. A request for a snapshot does so first, and th
 | With all three | 2.3, 103 | **2.3, 30** |
 
 The first two rows had 200 reads a second, and the others 300. A commit's median stays at about four syncs.
+Three later runs of the release build of `f1d5439f`, with 4,096 partitions, had medians of 0.9 to 1.3 ms and a p99 of 28 or 29. That is the grace of the third member.
 
 In the main job, `bench --cluster --objects disks --gbps 3 --seconds 15 --seed 5` ran once with each release build, with syncs held for 40 ms. Other work lies between the two, and the machine's load was about 80.
 
