@@ -30,13 +30,12 @@ static PLANES: LazyLock<Planes> = LazyLock::new(|| {
     from_fn(|byte| cast(gearhash::DEFAULT_TABLE.map(|entry| entry.to_le_bytes()[byte])))
 });
 
-/// How much of `bytes` has no boundary, its first window aside. That is most of the way to the
-/// first one, or nothing if the processor is older than Ice Lake or Zen 4.
+/// Like [`crate::lanes::skip`], unless the processor is older than Ice Lake or Zen 4.
 #[allow(unsafe_code, reason = "processor features are detected at run time")]
-pub(crate) fn skip(bytes: &[u8]) -> usize {
+pub(crate) fn skip(bytes: &[u8]) -> Option<usize> {
     let can = is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vbmi");
     // SAFETY: the processor has the features that the function enables.
-    if can && bytes.len() > WINDOW_BYTES { unsafe { skip_stretches(bytes) } } else { 0 }
+    (can && bytes.len() > WINDOW_BYTES).then(|| unsafe { skip_stretches(bytes) })
 }
 
 #[target_feature(enable = "avx512bw,avx512vbmi")]

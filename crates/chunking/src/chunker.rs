@@ -16,7 +16,7 @@ pub(crate) const WINDOW_BYTES: usize = 64;
 
 /// A chunk ends where the top 16 bits of the hash are zero.
 pub(crate) const CUT_BELOW: u64 = 1 << 48;
-const CUT_MASK: u64 = !(CUT_BELOW - 1);
+pub(crate) const CUT_MASK: u64 = !(CUT_BELOW - 1);
 
 /// Cuts a stream into chunks. One that lies within a single input shares that input's memory.
 #[derive(Debug, Default)]
@@ -77,14 +77,22 @@ impl Chunker {
 
 /// Rolls `hash` over `bytes` up to the first boundary, and says how many bytes that took.
 fn scan(hash: &mut Hasher, bytes: &[u8]) -> Option<usize> {
-    #[cfg(target_arch = "x86_64")]
-    if let clear @ WINDOW_BYTES.. = crate::avx512::skip(bytes) {
+    if let clear @ WINDOW_BYTES.. = skip(bytes) {
         return hash.next_match(&bytes[..WINDOW_BYTES], CUT_MASK).or_else(|| {
             hash.update(&bytes[clear - WINDOW_BYTES..clear]);
             Some(clear + hash.next_match(&bytes[clear..], CUT_MASK)?)
         });
     }
     hash.next_match(bytes, CUT_MASK)
+}
+
+/// How much of `bytes` has no boundary, its first window aside. That is most of the way to the first.
+fn skip(bytes: &[u8]) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(clear) = crate::avx512::skip(bytes) {
+        return clear;
+    }
+    crate::lanes::skip(bytes)
 }
 
 #[cfg(test)]

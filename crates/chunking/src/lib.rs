@@ -22,6 +22,7 @@ mod avx512;
 mod chunker;
 mod digest;
 mod hash;
+mod lanes;
 mod predict;
 mod prefix;
 mod sha256;
