@@ -91,6 +91,7 @@ The testers and reviewers that these pages name are models.
 | | [The hub gives its users' roles](the-hub-gives-roles.md), [passing on only what is listed](only-what-is-listed.md) | |
 | | [Trying the legacy hub once](trying-the-hub.md) | |
 | | [Serving git](serving-git.md) | That commits without git's ids were a corner that could be refused. |
+| | [Git's speed](git-speed.md) | That a long clone waited for its small reads. |
 | | [Keeping git's objects](git-objects.md) | That blocking on links could come first, as a small change. |
 | Collecting | [Collection](collection.md) | |
 | | [The trash, repairs and checksums](trash.md) | That a proof about what records name covers every deletion. |

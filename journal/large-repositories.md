@@ -45,8 +45,24 @@ listed whole, twice for an import and once for `verify`. `tessera-lab measure gr
 | 500 | 34 MB | 15 MB | 235 MB |
 | 1,000 | 111 MB | 52 MB | 935 MB |
 
-That is still quadratic. Only git or a route that gives differences could make it linear, and we use neither. Reading the code for this
-showed one more fault: after three commits in which little could be skipped, an import listed every later commit whole. It now tries again after 16.
+That was still quadratic. Reading the code for this showed one more fault: after three commits in which little could be skipped, an import listed every later commit whole. It now tries again after 16.
+
+| Option | Why or why not |
+|---|---|
+| Make the catalog's commits from git's pack, as a push does | The hub's rules for pointers, links and authors would become our guesses, and two routes would no longer check each other. |
+| **Let git say which paths a commit changes, and ask the API only about those** | Chosen (`git/src/differ.rs`, `legacy/src/changes.rs`). If the two disagree, the commit is listed as before. |
+
+That takes one more pack, without blobs if the hub allows. It is fetched only for at least 16 commits of a tree with over 1,000 files. The newest commits are still listed whole.
+The import of git's objects and `verify` were quadratic too. Both now compare what a commit changes in git and in the catalog. `verify` lists the other commits, and lists all of them if one of those is wrong.
+
+| Commits | From the hub, to import, with git's packs | To verify | The node's processor time for both |
+|---|---|---|---|
+| 250 | 8.2 MB | 2.8 MB | 0.8 s |
+| 500 | 10.6 MB | 3.0 MB | 1.3 s |
+| 1,000 | 15.4 MB | 3.5 MB | 3.0 s |
+
+Each further commit costs 9.6 kB to import. These are single runs of a release build. The whole benchmark took 7, 18 and 62 s, which includes the stand-in's making and reading of the history, and we did not trace that.
+Git's own top tree still grows with every commit and must be hashed, at some 36 bytes for each folder. A hub without git stays quadratic.
 
 ## A plan, when one account has a third of the bytes
 
@@ -56,7 +72,7 @@ account, and up to 4.8 times if it did not.
 | Option | Why or why not |
 |---|---|
 | A larger sample, or one from each account | Nothing in the list of repositories shows their size. A few repositories among 400,000 are missed by any sample that is much less than all. |
-| **List the files of every repository** | Chosen. It is one request for each, paced like a worker's. The migration itself makes many more. |
+| **List the files of every repository** | Chosen. It was one request for each, and is now two or three, since a plan also looks for gates and pull requests. They are paced like a worker's. The migration itself makes many more. |
 
 All files do not fit in memory, and copies must count once. So a priority sample of 4,096 is kept, whose random numbers are the files' hashes
 (`report/priority_sample.rs`). It always holds the largest files. `tessera-lab measure plan-accuracy` makes three plans and then migrates:

@@ -82,8 +82,7 @@ Git is two hundred times cheaper here, and gives true parents. We did not build 
   counts as a pointer would each become our guess again, and `verify` would still have to ask the API.
 - It needs a pack parser and scratch space on every worker, or the `git` program, where a node now needs nothing but itself.
 
-It is worth building for repositories whose trees are both large and flat. The place for it is behind `import/trees.rs`, as a
-source of changes only, with history still taken from the API.
+It was [built later](large-repositories.md#a-history-in-which-each-commit-adds-a-folder), as a source of changes only, with history still taken from the API.
 
 ## Revisions
 

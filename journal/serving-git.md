@@ -45,7 +45,7 @@ Deltas are against a path's last version, with a table of 32-byte blocks. The hi
 | `--depth 1` | 191,977 | 192,286 | 191,962 | 192,218 |
 | Fetch of the last 10 | 14,263 | 3,183 | 15,212 | 3,233 |
 
-Times have not been measured on an optimised build. An unoptimised one on a crowded machine, with SQLite, took 5.0 s for the long clone against git's 0.8, and 56 s to take the long push. A push makes one transaction for each new inline file, which is where to look first.
+[The times](git-speed.md) have a page of their own.
 
 ## Pushing
 
@@ -70,4 +70,9 @@ A reverse switch would reopen "switched for good", which the takeover relies on 
 
 ## Where it stands
 
-67 of the 68 checks hold, and the one for `export` does too, on one node and on two gateways with etcd and their own disks. The other expects a 404 for a pruned file, which is a 410 by design. `a_pruned_history_is_cloned_and_pushed_to_but_not_tagged` covers the rest of it.
+All 68 checks hold, and the one for `export` does too, on one node and on two gateways with etcd and Ceph.
+Three of them had never passed anywhere: the refusal of a push without its large file, the checkout of large files without attributes, and the clone of a pruned history. We read them again, and they ask for nothing that the design does not promise.
+The last was right where we were wrong: it expects a 404 for a pruned file, and [we gave a 410](exact-removals.md#a-pruned-file).
+
+We hoped that git's objects would let us delete 1,200 lines of the takeover. They did not. What infers ancestry, repairs merges and lists trees is all still needed by a hub without git, and the main job's hub is one.
+A search for unused and repeated code found a few dozen lines. Only dropping such hubs would come near that number.
