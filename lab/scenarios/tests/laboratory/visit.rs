@@ -33,7 +33,8 @@ async fn a_visit_on_the_cluster_goes_on_after_a_gateway_and_a_load_machine_die()
     let (gateway, load) = (2, 11);
     while let Some(line) = lines.next_line().await? {
         println!("{line}");
-        if line.starts_with("result 1") {
+        // nginx's run comes first, so this one is the last but one.
+        if line.starts_with("result 0") {
             machines.retain(|number, _| ![gateway, load].contains(number));
         }
     }
