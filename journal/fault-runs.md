@@ -2974,3 +2974,43 @@ The kernel had no device mapper, so no whole device was made to hang.
 | A pruned file is a 404 (9259364f). | As strict, since the code `Pruned` is still required. |
 | One holder reads a write back (5ee4e5bc). | The test keeps its old case, and adds two. |
 | Reused chunks are fetched once (0e2c43fb). | The new test counts bytes and round trips, where the old one looked at the cache. |
+
+## A search for failures by chance
+
+These tests can pass once and fail the next time.
+
+| Tests | What varies |
+|---|---|
+| The 13 that run torture | The seed and the timing, in every run |
+| Property tests, in 19 files | The cases, in every run |
+| The simulation's stories | Nothing for one commit. Their seeds are fixed, but any change to the product's calls deals the schedules anew. |
+| Scenarios | The timing |
+
+Torture ran with each test's options and new seeds, on 32aa5db5 and 6392d4eb, in release builds and in CI's. The machine's 32 cores had a load of 50 to 160.
+
+| Faults | Runs | Failed |
+|---|---|---|
+| None | 6 | 0 |
+| All, on the embedded store, on Ceph and on own disks | 12, 4 and 16 | 0 |
+| All, during a bucket's takeover | 12 | 0 |
+| Restores on the cluster | 5 | 0 |
+| The operator's mistakes | 16 | 1: [the migration stayed paused](bugs/torture_left_the_migration_paused.md) |
+| The same, after that fix | 12 | 0 |
+| The hub's lies, its false trees, and an overload | 8, 6 and 12 | 0 |
+| The hub's lies, with `--volatile-share 0.7 --deletions 5` | 12 | 3: [a doubt that could not be cleared](bugs/lost_role_outlives_its_repository.md) |
+| The same, after that fix | 4 | 0 |
+| Planted bugs, which must be caught | 5 | 0 |
+
+So few runs cannot rule out a failure in one run of twenty for any one row.
+
+- The simulation ran 75,000 new schedules of 17 stories, and none failed. The story on own disks was not among them. One story was [close to its timeout](bugs/background_retries_slow_the_simulation.md).
+- The 69 newest scenarios ran four times each, and none failed.
+- The property tests of `formats/tests`, `xet` and `chunking/tests` held for 5,000 cases each.
+
+Three older leads were followed.
+
+| Lead | Result |
+|---|---|
+| `went-backwards` after renames and restores | **Not reproduced.** 370 random series of up to 30 steps all switched with the hub's refs and every commit. The steps were renames on either side, commits, branches, tags, backups and restores, and in 140 series also kills, collections and deletions of the repository. |
+| An object or two left after everything was collected | One of those series left one. A backup that is taken during a pack's write holds its intent, which keeps the object for ten minutes. Holding a write at its gate during the backup gave the same leftover, and `--upload-timeout 0s` freed it. The guide now says so. |
+| Copying may pass etcd's own quota | True by reading. etcd gets a quarter more than the group's quota, and copying may borrow 64 MiB, so it takes a quota under 256 MiB. The default is 8 GiB, and the guide now asks for 1 GiB. The code is unchanged. |

@@ -6,7 +6,7 @@
 
 **Cause.** While the token had lost its role, a user's token saw a private repository that it did not, and that name was recorded.
 The doubt counted until the token saw a private repository of that name. But the owner had deleted it, so no token could. A rename or a publication had the same effect.
-The run's folder was not kept. Its report shows one deletion and no other problem, and the tests give the same message.
+That run's folder was not kept, but with `--volatile-share 0.7 --deletions 5` three more runs failed in the same words.
 
 **Fix.** If that repository is accounted for, any private repository of another account's clears the doubt. If the hub shows none, the token is `unproved`, which can be waived.
 A repository that was deleted directly on the hub leaves no trace here, so that takes the waiver `not-found`, which the message names.

@@ -15,4 +15,4 @@ So nothing was lost, but the purged files were served again.
 **Test.** `a_restore_calls_no_file_lost_that_went_after_its_copy_was_dropped` in `lab/scenarios/tests/migration/forgotten.rs`.
 
 **Not traced.** The same runs had one series of renames and restores that ended in `went-backwards`, and two that did not end. With this fix, 41 random series of 30 steps all switched by themselves, with the hub's heads.
-Their steps were renames, commits, new and deleted branches, backups and restores, with no faults and no deleted repositories. A forgotten deletion of a repository did make a migration wait for ever, and may explain the two. The block is unexplained.
+Their steps were renames, commits, new and deleted branches, backups and restores, with no faults and no deleted repositories. A forgotten deletion of a repository did make a migration wait for ever, and may explain the two. The block is unexplained, and [370 later series](../fault-runs.md#a-search-for-failures-by-chance) did not show it again.

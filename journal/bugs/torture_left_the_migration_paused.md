@@ -1,6 +1,6 @@
 # Torture left the migration paused after a restore
 
-**Found by.** Torture with the operator's mistakes, seed 783663543, in one of nine such runs. The product was right.
+**Found by.** Torture with the operator's mistakes, seed 783663543, in one of 16 such runs. The product was right.
 
 **How it showed.** "There were no switches", after three rounds of load.
 
