@@ -152,7 +152,17 @@ impl Cluster {
         needs: Arc<dyn Needs>,
         scrub_interval: Duration,
     ) -> JoinHandle<()> {
-        let settings = Settings { repair_after: AFTER, scrub_interval, ..Settings::default() };
+        self.repairer_with(
+            needs,
+            Settings { repair_after: AFTER, scrub_interval, ..Settings::default() },
+        )
+    }
+
+    pub(crate) fn repairer_with(
+        &self,
+        needs: Arc<dyn Needs>,
+        settings: Settings,
+    ) -> JoinHandle<()> {
         let connector = Arc::new(self.clone());
         tokio::spawn(Repair::new(self.metadata.clone(), 0, connector, needs, settings).run())
     }

@@ -3,5 +3,6 @@
 mod cluster;
 mod losses;
 mod operating;
+mod pace;
 mod schedules;
 mod scrubbing;
