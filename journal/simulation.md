@@ -143,7 +143,7 @@ and no disk takes a write after it has said that it is sealed. A disk that loses
 Four of the first 3,000 schedules then failed (243, 324, 1667 and 1856), each with a file left on a disk. An old disk had offered its copy under a new id, and a repair that had not yet heard of that id dropped it without an order to erase.
 The disk offers the copy again within 30 marks, but the story had not waited for that. It now waits until no disk has a file of a volume that does not name it, and fails if that takes over ten minutes.
 One of the next 3,000 (4005) left a copy that a repair had made just as a collection deleted its object. Only such a late copy earns a second collection before the check. Seeds 100,000 to 102,999 then passed.
-On a later commit, seed 200659 had a deletion break off and leave only a rotten copy of an object in the trash. A repair waits for the next collection then, as its model says, and the story ran none while it healed. It now runs one after a minute, if an unsettled volume has trash.
+On a later commit, seed 200659 had a deletion break off and leave only a rotten copy of an object in the trash. A repair waits for the next collection then, as its model says, and the story ran none while it healed. It now runs one after a minute, if a disk has rotted and an unsettled volume has trash. The next 3,000 seeds passed without that.
 
 Its two tests took 216 and 304 s while every owed object was audited after every write. Now a volume is audited again only if its record has changed or something was deleted from it, and a schedule takes 0.4 s of one core. The story has no restore.
 

@@ -121,11 +121,12 @@ fn is_whole(volume: &VolumeRecord, disks: &Disks) -> bool {
 
 /// If a deletion has broken off and left only a rotten copy, a repair rightly waits for the next collection.
 fn is_held_up_by_trash(world: &World, disks: &Disks) -> bool {
-    reachable::all::<Trashed>(world).iter().any(|(_, trashed)| {
-        let volume =
-            at_once(VolumeRecord::read(&world.truth, volume_of(&trashed.value.object.name)));
-        volume.is_some_and(|it| !is_whole(&it.value, disks))
-    })
+    world.trace.counts().contains_key("disks that rotted")
+        && reachable::all::<Trashed>(world).iter().any(|(_, trashed)| {
+            let volume =
+                at_once(VolumeRecord::read(&world.truth, volume_of(&trashed.value.object.name)));
+            volume.is_some_and(|it| !is_whole(&it.value, disks))
+        })
 }
 
 fn disorder(world: &World, disks: &Disks) -> Option<String> {
