@@ -1,4 +1,4 @@
-"""Own disks in three zones turn TLS on while they serve. A disk hangs, a zone is away, and another is lost for good (P119, P122, P128)."""
+"""Own disks in three zones turn TLS on. A disk hangs, a zone is away, another is lost, and a disk turns read-only (P122, P128)."""
 
 import contextlib
 import os
@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from drives import Drive, run
-from estate import DISK_SERVERS
+from estate import DISK_SERVERS, REPAIR_AFTER
 from holders import Holders
 
 ZONES = {f"disk-{number}": "abc"[number % 3] for number in range(DISK_SERVERS)}
@@ -34,10 +34,18 @@ def play(stage: Any) -> None:
             time.sleep(20)
         await_spread(holders)
         with stage.faults.fault("zone-destroyed", lost[0]):
-            holders.await_repair(holders.destroy(lost))
+            gone = holders.destroy(lost)
+            time.sleep(4 * REPAIR_AFTER)
+            for disk in gone:  # a volume that has not yet gone back to three zones waits for this
+                stage.must("P128", "disks", "give-up", disk, "--yes")
+            holders.await_repair(gone)
         holders.count_copies()
         stage.together(estate.start, lost)
         await_spread(holders)
+        (name,) = holders.some(1)
+        with stage.faults.fault("read-only", name):
+            run("mount", "-o", "remount,abort", drives[name].folder)
+            holders.await_repair(holders.ids_of([name]))
     holders.end()
 
 
