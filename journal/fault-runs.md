@@ -2923,11 +2923,14 @@ No run lost a file or gave wrong bytes. The build *4e807f8a+* was that commit wi
 | [A drain ended while its disk still took acknowledged writes](bugs/drained_disk_takes_writes.md). | Counting copies at once after a drain | Fixed |
 | [A disk that had turned read-only stayed up, and stopped repair](bugs/read_only_disk_stops_repair.md). | A script | Fixed |
 | With three of five places silent, two could be given up with no warning. When they came back whole, the store still needed `--lost-cell`. | A script | That now takes `--lose-data`. |
-| `gc run` said nothing for over a minute while a volume had no complete holder. | The same script | Open |
-| A wrong certificate showed only as a silent disk. | A script | Open |
+| `gc run` said nothing for over a minute while a volume had no complete holder. | The same script | Open. It answers after a minute. |
+| A wrong certificate showed only as a silent disk. | A script | The worker's log now has the cause. That was not tried again. |
+| Purges got a 503 while disk servers turned TLS on, each as soon as the last was ready. Nodes keep the old address for some seconds. | `zones` | Open. The guide says to wait between servers. The act does not wait, so it fails whenever a purge meets that moment. |
 | A restore said "2 of 1 cell(s)", when its backup had two copies and one cell had been retired since. | A script | Open |
 
 The recorder's `losses` had drained a disk in every run, and had missed that drain. It counted only its twelve old files, and only after it had waited for a repair.
+A check for new objects on the drained disk was tried, and passed on a build with the bug, so it was not kept. The script met the bug in 6 drains of 9, and in none of 9 on f1d5439f.
+The scripts for the read-only disk and for giving up places held there too.
 
 ### The recorder's acts
 
@@ -2939,6 +2942,15 @@ The recorder's `losses` had drained a disk in every run, and had missed that dra
 | 32aa5db5 | 365025565 | Disks | **`teams` failed** on the quota. `power` failed as known. `losses` passed. |
 | 32aa5db5 | 184859640 | Disks | `impostors`, `shortages`, `restores` and `absentees` passed. |
 | 4e807f8a+ | 7243886 | Disks | `rejoins` and `members` passed. `power` and `damage` failed as known. |
+| 4e807f8a+ | 562056318 | Disks | `losses` passed, with that check of the drained disk. |
+| f1d5439f | 903775372 | Disks | `teams` and `load` failed as known. `load` had 70,414 requests and 33 faults. **`zones` failed** on three purges while TLS was turned on, and then stuck by its own fault. It had destroyed a zone that still had two copies of one volume, and gave no disk up, as the guide asks. With no last reading, the judge listed 2,491 more breaches. |
+| f1d5439f | 852414687 | Disks | **`zones` failed** on four such purges, and on nothing else. |
+| f1d5439f | 468634718 | Embedded | `teams` and `prunes` passed. `pushes` and `parts` failed as known. |
+
+### The earlier bugs' scripts, and git's
+
+On f1d5439f, 31 of the 33 scripts of 0ec98d25's open bugs held. `sha256_repository_stops_the_migration` did not, and in `long_history_holds_readers` a rename held a download for 1.65 s at 6,000 commits. Both are known issues.
+Git's acceptance script held in 69 checks of 69 with its export, and in 68 of 68 on the cluster. A first run broke off, because git-lfs was not on the path.
 
 ### What an operator and a user tried
 
@@ -2960,6 +2972,7 @@ These were scripts that followed the documents. They are not kept.
 | 4e807f8a+ | Removals through gateways without the second key, and then a restore with no disk server restarted | Each was repeated. Such a gateway lifts a block, but says that a restore would bring it back, and it did. |
 | 4e807f8a+ | Five random histories of 151 to 401 commits over a large tree, imported by git's trees | Each commit listed as on the hub. |
 | 4e807f8a+ | 560 random changes to `.gitattributes` and its files, by the API and by git | Each fetch and clone passed git's check. |
+| f1d5439f | `prune --uncommitted 0s` beside forced pushes, deleted branches, a squash, a duplicate and a bucket | It took only the uploads that no commit had named. |
 
 The kernel had no device mapper, so no whole device was made to hang.
 
@@ -3014,3 +3027,6 @@ Three older leads were followed.
 | `went-backwards` after renames and restores | **Not reproduced.** 370 random series of up to 30 steps all switched with the hub's refs and every commit. The steps were renames on either side, commits, branches, tags, backups and restores, and in 140 series also kills, collections and deletions of the repository. |
 | An object or two left after everything was collected | One of those series left one. A backup that is taken during a pack's write holds its intent, which keeps the object for ten minutes. Holding a write at its gate during the backup gave the same leftover, and `--upload-timeout 0s` freed it. The guide now says so. |
 | Copying may pass etcd's own quota | True by reading. etcd gets a quarter more than the group's quota, and copying may borrow 64 MiB, so it takes a quota under 256 MiB. The default is 8 GiB, and the guide now asks for 1 GiB. The code is unchanged. |
+| Torture resumes the migration after an embedded restore (a30ec7d6). | Stricter, since switches now follow a restore. |
+| The story on disks collects if a repair waits for the trash (00c64fe9). | Wider than its cause, since no copy had to be rotten. Its author then added that condition. |
+| The simulation's tests count as hung after twenty minutes (b7563161). | Their seeds and checks are the same. |
