@@ -49,6 +49,7 @@ The testers and reviewers that these pages name are models.
 | | [Files of their real size](real-size.md) | That fetching eight parts ahead was enough, and that small files waited for their chunks. |
 | | [What a written byte costs](written-bytes.md) | That hashing two files at once would gain most. |
 | | [Every written byte once](write-cost.md), [what the main job costs a node](read-cost.md) | That a cold metadata file made the first seconds late. |
+| | [A node's distance from its floor](node-cost.md) | That copies and small system calls were what was left. |
 | | [What one request may cost](request-budget.md) | That a limit on a request's size limits its cost. |
 | | [Clients' stale caches](stale-caches.md) | That nothing we send can make a client wait past its ten seconds. |
 | | [Requests that a deletion overtakes](overtaken.md) | That a 503 which blamed the switch had anything to do with a switch. |
