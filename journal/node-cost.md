@@ -1,7 +1,7 @@
 # A node's distance from its floor
 
 An embedded node was to serve 4.5 Gb/s for each busy core, and be on time at 40 Gb/s. **Both are missed.** It serves 3.1 to 3.4, and was on time at 40 in one run of three.
-The codec and the search for boundaries became a quarter to two fifths cheaper. That is about 5% of the job, and less than the host's own drift.
+The codec and the search for boundaries became a fifth to two fifths cheaper. That is about 5% of the job, and less than the host's own drift.
 
 Unless it says otherwise, all ran on 32 virtual AMD EPYC cores without AVX-512, with nothing else on them, as `tessera-lab bench --seconds 10`.
 The host's speed drifts by a tenth within minutes. The load generator's work is fixed for a seed, so we also give the node's cores over its cores.
