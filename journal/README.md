@@ -136,6 +136,7 @@ The testers and reviewers that these pages name are models.
 | | [What a write costs on own disks](own-disks-writes.md) | That checksums cost their arithmetic, and not their passes over memory. |
 | | [The second key, and other holes of own disks](own-disks-holes.md) | That no gateway ever writes an entry of a log twice. |
 | | [Repair on own disks](own-disks-repair.md) | That free space says which disk should give volumes away. |
+| | [A server that is lost at peak](lost-machines.md) | That a probe is quick enough for a short pull. |
 | | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |
 | | [One format level](format-level.md) | That an embedded store's processes are upgraded together. |
 | | [A benchmark for a thousand machines](visits.md) | That a late cluster has busy processors. |

@@ -45,3 +45,37 @@ Space only vetoes a move, or forces one at a gap of a fifth. Open volumes count 
 `crates/repair/tests` runs the real holders in virtual time. Its random schedules have two writers with stale records, two workers, lost calls, drains, cuts, restarts, and two disks that are lost, emptied or put back.
 Seed 170 found [a repair that never ended](bugs/a_spare_with_the_last_copy_is_no_source.md). After the fix, seeds 0 to 999 pass.
 A scenario on real servers found that a drain was refused just after a machine had been added, because its disk was not yet in the log of disks.
+
+## How long it takes, and how many triples are left
+
+`tessera-lab measure repair` runs the real choice of triples and the real leader in virtual time, on disks that only take time. Each has 290 volumes, or 20 TB, and they are in three zones.
+A disk now shares in sending only two volumes at once, so that reads go on. The table under [which spare](#which-spare), which counts only the spares, is therefore far too hopeful.
+
+| Disks | One disk's repair: hours; GB/s | 2% at once, and at least one | Triples: as written; evened out; after a tenth were replaced |
+|---|---|---|---|
+| 6 | 23.6; 0.22 | 27.0; 0.22 | 8; 8; 8 |
+| 25 | 11.9; 0.52 | 10.1; 0.60 | 73; 103; 199 |
+| 100 | 15.0; 0.36 | 9.8; 1.24 | 297; 703; 1,263 |
+
+That is one seed of `6392d4eb`. Its free space was up to 60 copies old, which made evening out overshoot, so the triples are too many. The command is mended, but has not been run since, nor to its end on 650 disks.
+
+**One disk's repair stops getting quicker at about 25 disks.** It lasts as long as its largest triple's, whose two survivors send it alone. Only the repair of many disks grows with the cluster. That is the price of few triples.
+
+**We had thought that only repair adds triples.** Evening out took each volume from whichever disk was then the fullest, and so nearly every move made one.
+We compared rules in a throwaway model of the counts alone, with 200 disks and one seed:
+
+| A new disk takes | Triples once evened out, from 600 | After 20 replacements |
+|---|---|---|
+| More of a triple that it has begun, or else the fullest disk's smallest triple | 712 | 999 |
+| The same with the largest | 759 | 1,555 |
+| **The smallest, and a triple that is begun goes on until the two disks are even** | **630** | **754** |
+| That, and first the triples that a repair has scattered | 616 | 673 |
+
+The last rule moves a fifth more volumes, and needs a search of all triples. Six triples for each leader cut the mean repair from 6.1 hours to 4.1, and double the triples.
+With the chosen rule and 650 disks, the model has 1,950 triples as written, 2,120 once evened out, and 2,551 after 65 replacements. A disk's repair takes 5.3 hours on average there, which is half of what the real code's few runs took.
+
+## The chance of losing a volume
+
+With `T` triples on `n` machines of one disk, `k` that fail at once lose some volume with the chance 1 − exp(−T · k(k−1)(k−2) / n(n−1)(n−2)).
+One by one, with a yearly rate `r` and a repair that takes `w` years, a triple is lost at most 3r · (rw)² times a year: one disk fails, and then both others within `w`.
+[The manual](../docs/disks.md#the-chance-of-a-loss) has the results for 18 PB. Both leave out damage on the last copy, and failures that share a cause.
