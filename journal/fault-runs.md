@@ -2946,6 +2946,11 @@ The scripts for the read-only disk and for giving up places held there too.
 | f1d5439f | 903775372 | Disks | `teams` and `load` failed as known. `load` had 70,414 requests and 33 faults. **`zones` failed** on three purges while TLS was turned on, and then stuck by its own fault. It had destroyed a zone that still had two copies of one volume, and gave no disk up, as the guide asks. With no last reading, the judge listed 2,491 more breaches. |
 | f1d5439f | 852414687 | Disks | **`zones` failed** on four such purges, and on nothing else. |
 | f1d5439f | 468634718 | Embedded | `teams` and `prunes` passed. `pushes` and `parts` failed as known. |
+| f1d5439f | 746734029 | Disks | `losses` passed, and `power` failed as known. |
+| f1d5439f | 760987474 | Disks | `impostors` passed, and `damage` failed as known. |
+| f1d5439f | 903217021 | Embedded | `resumes` failed as known. **`load` did too little,** with no new breach in 81,744 requests: no long copy was resumed. All three strikes at one were pauses, and none a kill. The cause was not traced further. |
+
+No act ran on Ceph or on a later build than f1d5439f, and the upgrade from 0ec98d25 was not run.
 
 ### The earlier bugs' scripts, and git's
 
