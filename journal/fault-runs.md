@@ -3018,10 +3018,12 @@ Torture ran with each test's options and new seeds, on 32aa5db5 and 6392d4eb, in
 | The hub's lies, with `--volatile-share 0.7 --deletions 5` | 12 | 3: [a doubt that could not be cleared](bugs/lost_role_outlives_its_repository.md) |
 | The same, after that fix | 4 | 0 |
 | Planted bugs, which must be caught | 5 | 0 |
+| Later, on f1d5439f: all, on the embedded store, on Ceph and on own disks; and restores | 1, 2, 8 and 1 | 0 |
 
 So few runs cannot rule out a failure in one run of twenty for any one row.
 
-- The simulation ran 75,000 new schedules of 17 stories, and none failed. The story on own disks was not among them. One story was [close to its timeout](bugs/background_retries_slow_the_simulation.md).
+- The simulation ran 90,000 new schedules of 17 stories, and 3,000 of the story on own disks. None failed. One story was [close to its timeout](bugs/background_retries_slow_the_simulation.md).
+- The whole suite passed 2,934 of 2,937 tests on f1d5439f. Each of the three failures followed a change, and none was by chance.
 - The 69 newest scenarios ran four times each, and none failed.
 - The property tests of `formats/tests`, `xet` and `chunking/tests` held for 5,000 cases each.
 
