@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use tessera_disk::{Disk, MAX_OBJECT_BYTES, VolumeId};
 use tessera_objects::{HedgeBudget, Pulse, Result};
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use crate::Volumes;
@@ -20,8 +21,15 @@ pub(crate) struct Hedging {
     pulse: Pulse,
 }
 
-/// The holder that a read asked first. Its second request goes there last.
-pub(crate) type FirstAsked = OnceLock<Arc<Link>>;
+/// What a read's first and second request share.
+#[derive(Default)]
+pub(crate) struct Attempts {
+    /// The holder that was asked first. The second request goes there last.
+    pub(crate) first_asked: OnceLock<Arc<Link>>,
+    /// Held by the one call that a busy disk may not decline. If a read queued at several, every node's
+    /// repeats would multiply the work of disks that are already behind (`journal/machines-on-disks.md`).
+    pub(crate) place_in_line: Mutex<()>,
+}
 
 #[tessera_runtime::boxed]
 impl Volumes {
@@ -32,24 +40,24 @@ impl Volumes {
         range: Range<u64>,
     ) -> Result<Bytes> {
         let bytes = range.end.saturating_sub(range.start).min(MAX_OBJECT_BYTES as u64);
-        let (Hedging { budget, pulse }, first_asked) = (&*self.hedging, &FirstAsked::new());
+        let (Hedging { budget, pulse }, attempts) = (&*self.hedging, &Attempts::default());
         let get = &|disk: Arc<dyn Disk>, may_decline| {
             let range = range.clone();
             async move { disk.offer_get(id, name, range, may_decline).await }
         };
         let read = || async move {
             let began = Instant::now();
-            let answer = self.read_beside(first_asked, id, name, bytes, get).await?;
+            let answer = self.read_beside(attempts, id, name, bytes, get).await?;
             pulse.note_answer(answer.len() as u64, began.elapsed());
             Ok(answer)
         };
         let second = |room| async move {
             let _room = room;
             let answer = read().await?;
-            first_asked.get().inspect(|slow| slow.note_overtaken(pulse.patience(0)));
+            attempts.first_asked.get().inspect(|slow| slow.note_overtaken(pulse.patience(0)));
             Ok(answer)
         };
-        let room = || first_asked.get().and_then(|_| pulse.room_to_repeat(bytes));
+        let room = || attempts.first_asked.get().and_then(|_| pulse.room_to_repeat(bytes));
         budget.hedge(pulse.patience(bytes), read(), room, second).await
     }
 }

@@ -4,19 +4,20 @@
 //! deny it, and no other that answers has it (`models/disk_age.pml`). It is unreadable only if every holder on
 //! the current record has answered or been given up. Anything less is an outage.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use tessera_disk::{Disk, Error as DiskError, VolumeId};
 use tessera_objects::{Error, Result, relative_request_time};
 use tessera_runtime::random;
 use tokio::time::{sleep, timeout};
 
-use crate::hedge::FirstAsked;
+use crate::hedge::Attempts;
 use crate::link::Link;
 use crate::records::Volume;
 use crate::{Volumes, unavailable};
@@ -26,6 +27,8 @@ pub(crate) const SILENCE: Duration = Duration::from_millis(200);
 /// or if its server answers, but a small read has taken this long, and so many times as long as is usual there.
 const STALL: Duration = Duration::from_millis(500);
 const STALL_FACTOR: u32 = 4;
+/// While a read waits in line at one holder, those that have declined it are offered it again this often.
+const OFFER_INTERVAL: Duration = Duration::from_millis(250);
 /// A holder that has answered nothing for this long is no longer waited for.
 pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 pub(crate) const LONGEST_CALL: Duration = Duration::from_secs(60);
@@ -61,13 +64,13 @@ impl Volumes {
         bytes: u64,
         call: impl Fn(Arc<dyn Disk>) -> F + Sync,
     ) -> Result<T> {
-        self.read_beside(&FirstAsked::new(), id, name, bytes, |disk, _| call(disk)).await
+        self.read_beside(&Attempts::default(), id, name, bytes, |disk, _| call(disk)).await
     }
 
     /// `call` is also told whether the disk may decline it.
     pub(crate) async fn read_beside<T: Send, F: Future<Output = Result<T, DiskError>> + Send>(
         &self,
-        first_asked: &FirstAsked,
+        attempts: &Attempts,
         id: VolumeId,
         name: &str,
         bytes: u64,
@@ -75,8 +78,7 @@ impl Volumes {
     ) -> Result<T> {
         let mut volume = self.records.volume(id).await?;
         loop {
-            let failures = match self.ask_holders((&volume, first_asked), name, bytes, &call).await
-            {
+            let failures = match self.ask_holders((&volume, attempts), name, bytes, &call).await {
                 Ok(answer) => return Ok(answer),
                 Err(failures) => failures,
             };
@@ -90,7 +92,7 @@ impl Volumes {
 
     async fn ask_holders<T: Send, F: Future<Output = Result<T, DiskError>> + Send>(
         &self,
-        (volume, first_asked): (&Volume, &FirstAsked),
+        (volume, Attempts { first_asked, place_in_line }): (&Volume, &Attempts),
         name: &str,
         bytes: u64,
         call: &(impl Fn(Arc<dyn Disk>, bool) -> F + Sync),
@@ -104,19 +106,21 @@ impl Volumes {
             others.extend(fit.extract_if(.., |holder| is_first(holder)));
             others.sort_by_key(is_first);
         }
-        // Each that is fit may decline once, if there is a choice.
-        let mut fit = VecDeque::from_iter(fit.iter().map(|holder| (*holder, fit.len() > 1)));
+        // With each, whether it has declined already.
+        let mut fit = VecDeque::from_iter(fit.into_iter().map(|holder| (holder, false)));
         let mut others = others.into_iter().map(|holder| (holder, false));
         let (mut asked, mut failures) = (FuturesUnordered::new(), Failures::default());
-        let mut decliners = BTreeSet::new();
         loop {
             let next = fit.pop_front().or_else(|| others.next());
-            asked.extend(next.map(|(holder, may_decline)| async move {
-                let watched = holder.watch_read(bytes);
+            asked.extend(next.map(|(holder, has_declined)| async move {
+                let place = has_declined.then(|| timeout(OFFER_INTERVAL, place_in_line.lock()));
+                let place = OptionFuture::from(place).await.and_then(Result::ok);
+                let (watched, may_decline) = (holder.watch_read(bytes), place.is_none());
                 let answer =
                     unless_silent(holder, holder.call(|disk| call(disk, may_decline))).await;
-                watched.end(matches!(answer, Err(DiskError::Busy)));
-                (holder, answer)
+                let is_declined = may_decline && matches!(answer, Err(DiskError::Busy));
+                watched.end(is_declined);
+                (holder, (!is_declined).then_some(answer))
             }));
             let has_more = fit.len() + others.len() > 0;
             let is_late = pin!(until_late(next.map(|it| it.0).filter(|_| has_more), bytes));
@@ -129,12 +133,12 @@ impl Volumes {
                 () = is_late => continue,
             };
             let error = match answer {
-                Ok(answer) => return Ok(answer),
-                Err(DiskError::Busy) if decliners.insert(holder.id) => {
-                    fit.push_back((holder, false));
+                Some(Ok(answer)) => return Ok(answer),
+                Some(Err(error)) => error,
+                None => {
+                    fit.push_back((holder, true));
                     continue;
                 }
-                Err(error) => error,
             };
             match error {
                 DiskError::Damaged { .. } => holder.mend(volume.record.id, name),

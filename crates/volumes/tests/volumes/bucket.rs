@@ -326,7 +326,7 @@ async fn few_reads_are_sent_twice_when_every_holder_is_slow() {
 
 #[tokio::test(start_paused = true)]
 async fn a_read_passes_over_holders_that_are_behind_and_waits_only_if_it_must() {
-    let (behind, killed) = (Some(Fault::Behind), Some(Fault::Killed));
+    let (behind, killed) = (Some(Fault::Behind(Duration::from_millis(40))), Some(Fault::Killed));
     let cases = [
         ([behind, behind, None], 0),
         ([behind, behind, behind], 40),
@@ -346,4 +346,21 @@ async fn a_read_passes_over_holders_that_are_behind_and_waits_only_if_it_must() 
         let absent = get(&node, &name.replace("00/0", "00/1")).await;
         assert_eq!(matches!(absent, Err(Error::NotFound { .. })), faults[1] != killed);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_waits_in_line_at_one_holder_and_leaves_it_when_another_has_caught_up() {
+    let cluster = Cluster::start(3).await;
+    let (name, node) = (put(&cluster.node(), 0).await.unwrap(), cluster.node());
+    (0..3).for_each(|machine| cluster.set(machine, Fault::Behind(Duration::from_secs(8))));
+    futures::future::try_join_all((0..20).map(|_| get(&node, &name))).await.unwrap();
+    assert_eq!(cluster.take_calls("waited in line").len(), 20);
+
+    let (began, node) = (Instant::now(), cluster.node());
+    let catch_up = async {
+        sleep(Duration::from_secs(2)).await;
+        cluster.heal();
+    };
+    assert_eq!(tokio::join!(get(&node, &name), catch_up).0.unwrap(), noise(0, 1000));
+    assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
 }

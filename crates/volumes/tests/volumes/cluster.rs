@@ -25,8 +25,8 @@ pub(crate) enum Fault {
     Stalled,
     /// Every call but a probe takes so long.
     Slow(Duration),
-    /// It declines what it may, and takes 40 ms for the rest.
-    Behind,
+    /// It declines what it may, and takes so long for the rest.
+    Behind(Duration),
     Full,
     /// Its server has another key than the nodes.
     WrongKey,
@@ -144,10 +144,13 @@ impl Line for Faulty {
             (None, _) | (_, Request::Describe) => {}
             (Some(Fault::Stalled), _) => pending().await,
             (Some(Fault::Slow(time)), _) => tokio::time::sleep(time).await,
-            (Some(Fault::Behind), Request::Get { may_decline: true, .. }) => {
+            (Some(Fault::Behind(_)), Request::Get { may_decline: true, .. }) => {
                 return Err(Error::Busy);
             }
-            (Some(Fault::Behind), _) => tokio::time::sleep(Duration::from_millis(40)).await,
+            (Some(Fault::Behind(time)), _) => {
+                cluster.calls.lock().push((record.id, "waited in line"));
+                tokio::time::sleep(time).await
+            }
             (Some(Fault::Full), Request::Put { .. }) => return Err(Error::Full),
             (Some(Fault::Full), _) => {}
         }
