@@ -67,3 +67,61 @@ An early second request did not help. It reads the same bytes twice, from disks 
 
 **Instead a disk that is behind now says so.** If its oldest read under way began over 6 ms ago, it declines a new one at once, and the node asks the next holder. That costs a round trip and no bytes, and needs no knowledge of the disk's speed.
 The read that first meets an empty allowance still waits. Pacing each disk to a rate that the operator states would spare that one too, and was not built.
+
+## 72 machines again
+
+`f1d5439f` has that, the greeting, a second request after 50 ms, holders that check reused chunks, and a quicker codec. It ran on a new set of machines with the first visit's layout.
+**nginx did better here too, so the two visits do not give the gain of those changes.** No two builds took turns on one set.
+
+| 12 Gb/s | On time | nginx, just before | Pushes, the worse protocol | Migration, % | Gb/s for each busy core |
+|---|---|---|---|---|---|
+| The whole job | 99.1 / 97.0 | 99.9 | 58 | 21.4 | 1.36 |
+| | 97.1 / 96.8 | 99.5 | 66 | 21.6 | 1.44 |
+| | 93.3 / 89.1 | 99.6 | 70 | 22.9 | 1.36 |
+| With half of all pulls for one file, and one chunk in every file | 97.1 / 94.5 | | 65 | 21.0 | 1.57 |
+
+**The target is missed.** It was within two points of nginx, with 80% of pushes, and these runs are 2.9, 2.7 and 10.5 points behind. No transfer failed. In the third run, 55 of 118 late pulls went to two clients, and 62 lost most in sending. Their hosts were crowded then, and had not been during nginx's run.
+In the first two, disk servers made 21 of 70 pulls late, the legacy hub and file checks 25, sending 14, and etcd and tokens 5. Late pushes spent about as long at the disks as at etcd. A pack of over 3 MB took 280 ms to store at the median, and a second at p90, since it is received whole and then written at 100 MiB/s.
+
+## 256 machines
+
+The same build had 124 gateways, 24 of them fronts; 18 workers; eight etcd groups; and 118 disks in three zones. At 54 Gb/s, each server had the same load as above, and each pulling machine 1.8 times as much.
+The hosts were crowded: they took 32 of the gateways' cores during nginx's run, which used 40. Each row ran once.
+
+| 54 Gb/s | On time | Delivered, Gb/s | Pushes on time | Given up: pulls; pushes | Migration, % |
+|---|---|---|---|---|---|
+| nginx | 85.0 / 84.3 | | | None | |
+| The whole job | 49.5 / 43.7 | 48 | 16 | **526 of 6,648; 13,** after 10 s | 23.0 |
+| With the faults below | 38.5 / 33.3 | 51 | 6 | **212; 1,** after 30 s | 20.8 |
+
+**It does not scale yet.** The distance from nginx grew from 3 points to 41, and transfers failed. The start, the tokens, migration and etcd's groups all kept up.
+
+**The failures gather on the most popular repository.** The report keeps one late pull in eighteen. Of those that were given up, all but one had switched, and every whole file among them had that repository's size. Those whose time the nodes reported had spent it waiting for disk servers, or for a fetch that was.
+The logs of the servers were not fetched, so the rest is from reading the code, and from arithmetic. The pushes that failed were not traced.
+
+- That repository gets about an eighth of all pulls. Its files are a thousandth of their real size, so its few packs lie on a few disks, which give 100 MiB/s each. It needs about twice what one triple can give if half of its bytes miss the caches.
+- Gateways share a fetch through its keeper only in a *crowd*, which is four downloads of the same content at the gateways that were probed. Fronts serve short pulls without probing. So 124 small caches mostly fetch for themselves, and keepers carried 9% of what disks did.
+- **Our own repeats then multiplied the load.** After 0.5 s a read went to the second holder, and then to the third, with no budget. The early second request has a budget, but each node starts with 64, which is 8,000 reads for this cluster.
+
+The last is mended: a read now waits in line at one holder, and is only offered to the others, which decline it while they are behind. **That has not run on separate machines, and does not lower the demand.**
+The next step is to take a volume whose holders all decline for a crowd, so that its bytes go through keepers, and to let a disk server drop a waiting read whose caller has gone. At 250 Gb/s that repository needs the links of a dozen gateways.
+One machine can show this, with a hundred gateways in one process and disks of limited speed. Do that before paying for 1,000.
+
+Reads of repositories' records also grew faster than the load: 117,000 in a run, or 18 for each pull, where all reads of names had been 10 to 13 for each. The estate had five times the repositories, so we suspect the examination of new tokens.
+
+### Under faults
+
+Two gateways and a worker, with their disks and all in one zone, were destroyed 10 to 18 s into the load. Another zone was then cut off for 5 to 10 s. **That cut began 2 s after the last transfer had started,** since each destruction took seconds and delayed the plan.
+No answer was wrong, and the migration finished. With `repair_after` at 20 s, two of 446 volumes were still short of a copy 35 s after the last destruction, and none had fewer than two.
+The machines were given back then, to keep enough for 1,000. So `verify` did not end, no history was recorded, and no etcd member lost its power.
+
+## What the visits cost
+
+| Machines | Core-hours | Of which to start them and copy the programs |
+|---|---|---|
+| 72, the ladder | 24 | 5 |
+| 35 | 10 | 2 |
+| 72 | 23 | 5 |
+| 256 | 88 | 37, in 4 min 20 s |
+
+From then on, the first report comes after 130 s, and each further main job takes 80 to 110. If the start grows with the machines, 1,000 need some 12 minutes for it, which is half of their visit.
