@@ -81,7 +81,7 @@ The read that first meets an empty allowance still waits. Pacing each disk to a 
 | With half of all pulls for one file, and one chunk in every file | 97.1 / 94.5 | | 65 | 21.0 | 1.57 |
 
 **The target is missed.** It was within two points of nginx, with 80% of pushes, and these runs are 2.9, 2.7 and 10.5 points behind. No transfer failed. In the third run, 55 of 118 late pulls went to two clients, and 62 lost most in sending. Their hosts were crowded then, and had not been during nginx's run.
-In the first two, disk servers made 21 of 70 pulls late, the legacy hub and file checks 25, sending 14, and etcd and tokens 5. Late pushes spent about as long at the disks as at etcd. A pack of over 3 MB took 280 ms to store at the median, and a second at p90, since it is received whole and then written at 100 MiB/s.
+In the first two, disk servers made 21 of 70 pulls late, the legacy hub and file checks 25, sending 17, and etcd and tokens 6. Late pushes spent about as long at the disks as at etcd. A pack of over 3 MB took 280 ms to store at the median, and a second at p90, since it is received whole and then written at 100 MiB/s.
 
 ## 256 machines
 
@@ -96,15 +96,15 @@ The hosts were crowded: they took 32 of the gateways' cores during nginx's run, 
 
 **It does not scale yet.** The distance from nginx grew from 3 points to 41, and transfers failed. The start, the tokens, migration and etcd's groups all kept up.
 
-**The failures gather on the most popular repository.** The report keeps one late pull in eighteen. Of those that were given up, all but one had switched, and every whole file among them had that repository's size. Those whose time the nodes reported had spent it waiting for disk servers, or for a fetch that was.
+**The failures gather on the most popular repository.** The report keeps one late pull in eighteen. Of those that were given up, all but one had switched, and each of over 7 MB had the size of that repository's files. Those whose time the nodes reported had spent it waiting for disk servers, or for a fetch that was.
 The logs of the servers were not fetched, so the rest is from reading the code, and from arithmetic. The pushes that failed were not traced.
 
-- That repository gets about an eighth of all pulls. Its files are a thousandth of their real size, so its few packs lie on a few disks, which give 100 MiB/s each. It needs about twice what one triple can give if half of its bytes miss the caches.
+- That repository gets about a sixth of all pulls. Its files are a thousandth of their real size, so its few packs lie on a few disks, which give 100 MiB/s each. If half of its bytes miss the caches it needs 380 MB/s, which is more than a triple can give.
 - Gateways share a fetch through its keeper only in a *crowd*, which is four downloads of the same content at the gateways that were probed. Fronts serve short pulls without probing. So 124 small caches mostly fetch for themselves, and keepers carried 9% of what disks did.
 - **Our own repeats then multiplied the load.** After 0.5 s a read went to the second holder, and then to the third, with no budget. The early second request has a budget, but each node starts with 64, which is 8,000 reads for this cluster.
 
 The last is mended: a read now waits in line at one holder, and is only offered to the others, which decline it while they are behind. **That has not run on separate machines, and does not lower the demand.**
-The next step is to take a volume whose holders all decline for a crowd, so that its bytes go through keepers, and to let a disk server drop a waiting read whose caller has gone. At 250 Gb/s that repository needs the links of a dozen gateways.
+The next step is to take a volume whose holders all decline for a crowd, so that its bytes go through keepers, and to let a disk server drop a waiting read whose caller has gone. At 250 Gb/s that repository needs the links of some sixteen gateways.
 One machine can show this, with a hundred gateways in one process and disks of limited speed. Do that before paying for 1,000.
 
 Reads of repositories' records also grew faster than the load: 117,000 in a run, or 18 for each pull, where all reads of names had been 10 to 13 for each. The estate had five times the repositories, so we suspect the examination of new tokens.
