@@ -3037,3 +3037,8 @@ Three older leads were followed.
 | Torture resumes the migration after an embedded restore (a30ec7d6). | Stricter, since switches now follow a restore. |
 | The story on disks collects if a repair waits for the trash (00c64fe9). | Wider than its cause, since no copy had to be rotten. Its author then added that condition. |
 | The simulation's tests count as hung after twenty minutes (b7563161). | Their seeds and checks are the same. |
+
+## The suite and the upgrade on 8f904d20
+
+The whole suite passed once, with 2,945 tests. Torture's 14 tests then passed twice more with fresh seeds, and 104 tests of the simulation, own disks, the laboratory, etcd's guard, readings and peers once more.
+The upgrade from `0ec98d25` gave the same 629 answers at each of its steps, both embedded and rolling. These were debug builds. The recorder last ran on `f1d5439f`.

@@ -103,7 +103,7 @@ The logs of the servers were not fetched, so the rest is from reading the code, 
 - Gateways share a fetch through its keeper only in a *crowd*, which is four downloads of the same content at the gateways that were probed. Fronts serve short pulls without probing. So 124 small caches mostly fetch for themselves, and keepers carried 9% of what disks did.
 - **Our own repeats then multiplied the load.** After 0.5 s a read went to the second holder, and then to the third, with no budget. The early second request has a budget, but each node starts with 64, which is 8,000 reads for this cluster.
 
-The last is mended: a read now waits in line at one holder, and is only offered to the others, which decline it while they are behind. **That has not run on separate machines, and does not lower the demand.**
+The last is mended: a read now waits in line at one holder, and is only offered to the others, which decline it while they are behind. In a test with three holders that take 8 s, 20 reads now wait in line 20 times, where they did 120 times. **That has not run on separate machines, and does not lower the demand.**
 The next step is to take a volume whose holders all decline for a crowd, so that its bytes go through keepers, and to let a disk server drop a waiting read whose caller has gone. At 250 Gb/s that repository needs the links of some sixteen gateways.
 One machine can show this, with a hundred gateways in one process and disks of limited speed. Do that before paying for 1,000.
 
