@@ -1,7 +1,7 @@
 # A server that is lost at peak
 
 **The target:** at 80% of the highest load that is on time, a server is killed, frozen or cut off, or its disk is slowed tenfold. No transfer fails for a client that retries, no pull at a sound gateway
-waits a second, and 99% stay on time, also during the repair. `tessera-lab measure lost-machine` checks that. **It has not run on a quiet machine, and so not at that load.**
+waits a second, and 99% stay on time, also during the repair. `tessera-lab measure lost-machine` checks that. **At that load no transfer failed, but each of the four faults missed one of the other two targets, or both.**
 
 ## The measurement
 
@@ -23,7 +23,23 @@ Their share is about 1.5 s over the servers and the seconds. That is 1.25% in th
 Only the first showed in a run. The others come from reading the code, and have tests but no measured gain. The second has a price: a node that stalls for 0.75 s loses its followers, who then read the legacy hub themselves.
 A write still waits 1.6 s for a frozen disk.
 
-## The runs
+## At peak
+
+These are single runs of `measure --check lost-machine FAULT --rate 11.2 --seconds 30`, as a release build of `c808423f`, with eight servers on 32 virtual AMD EPYC cores that ran nothing else.
+The load is 80% of the 14 Gb/s at which [three nodes and four disks](main-job-on-disks.md) are on time. The peak of these eight servers was not measured, and no run was without a fault.
+The runs have under half the default length, to save disk and time, so the seconds around the fault weigh over twice as much. No answer was wrong, and no transfer failed.
+
+| Fault | On time, %: before; after | Pulls after | Pulls at the lost gateway | Late at sound ones | Longest wait at those, s | Longest push, s | Three copies after, s | Processor seconds that the host took |
+|---|---|---|---|---|---|---|---|---|
+| Killed | 100; **93.1** | 1,761 | 1 | 120 | **5.31** | 6.6 | 16 | 38 |
+| Frozen | 99.1; 99.5 | 1,720 | 8 | 2 | **1.77** | 2.5 | 23 | 9 |
+| Cut off | 99.4; **98.3** | 1,772 | 11 | 21 | 0.81 | 2.2 | 45 | 30 |
+| Slow disk | 98.8; **97.9** | 1,723 | | 37 | 0.76 | 4.0 | | 11 |
+
+**The longest waits were in `file_check`, for files that were still migrating.** After the kill, the four worst pulls began at 6 to 9 s and spent 3.3 to 4.3 s there. After the freeze, both late pulls at sound gateways waited there.
+We did not trace why. The fault is not the only cause: one pull spent 1.3 s there before the disk was slowed.
+
+## Earlier runs, on a busy machine
 
 All are release builds, on 32 cores that other work kept at a load of 60 to 120. No answer was wrong, and no transfer failed.
 
@@ -44,3 +60,6 @@ In the second, half of the pulls were late before the fault, so it shows little.
 `measure overload --disks N` puts disk servers on the gateways' cores, and the target at twice the capacity is now 0.8 of it. Admission itself is unchanged.
 One short run on the busy machine (`--times 2 --disks 3 --cores 1 --estate 1GB --seconds 8`, `f1d5439f`) had 1.07 of 7.5 Gb/s on time, and every pull from 5 s after.
 More than the capacity cannot be on time, so that was measured too low, and the run shows only that the command works.
+
+On the quiet machine, one run of `--times 2 --disks 4 --cores 4` (`c808423f`) met every target. Of a capacity of 25.9 Gb/s, 1.06 was sent and 0.98 was on time, though only 0.27 in the third second.
+Of the pulls, 81.4% were on time during the overload, and all from 5 s after it. None failed, and the last of its backlog took 29 s more to finish.

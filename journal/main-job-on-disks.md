@@ -1,7 +1,7 @@
 # The main job on own disks
 
-Own disks were to be on time at 30 Gb/s, at 2.2 Gb/s for each busy core. **They are on time at 14, at about 1.45.** Ceph is still just late at 14, at 0.85.
-What limits them on one machine is the disk that etcd and the packs share. Nothing was tuned after that was found.
+Own disks were to be on time at 30 Gb/s, at 2.2 Gb/s for each busy core. **They are on time at 14, and at 20 in [one run of three](#the-later-build), at about 1.45.** Ceph is still just late at 14, at 0.85.
+What limits them on one machine is the disk that etcd and the packs share.
 
 All runs are `tessera-lab bench --seconds 10` on 32 virtual cores that ran nothing else, with one virtual disk that wrote 2.2 GB/s to `dd`. Shares are by the worse protocol.
 Runs on disks are scaled, and the others unscaled, unless a row says otherwise. No answer was wrong.
@@ -69,6 +69,28 @@ So the last runs, of `5b997fbb`, took turns with runs in which etcd did not sync
 [The performance page](../docs/performance.md#the-main-job-on-one-machine) has the other runs of that build.
 At 14 Gb/s on disks, etcd takes 3.1 cores for about 13,000 batches in 10 s, of which under 1,000 are reads from two members.
 Of about 3,400 commits, 900 are hints, 900 files, 550 jobs, 300 migration, and 200 to 250 each tokens, notes and names. Its target of 1.6 cores needs fewer of all of them.
+
+## The later build
+
+`32aa5db5` and `1096269d` took turns at `bench --cluster --objects disks --seconds 10`, with the release profile, on AMD EPYC cores, and with no warm-up.
+Each pair had one seed: 7120, 7220 and 7320 at 20 Gb/s, and 7130, 7230 and 7330 at 30. Each build ran under its own laboratory.
+
+| | `32aa5db5` at 20 | `1096269d` at 20 | `32aa5db5` at 30 | `1096269d` at 30 |
+|---|---|---|---|---|
+| Whole-file pulls on time, % | 98.4, 86.2, 92.6 | 99.9, 95.7, 97.1 | 90.5, 72.9, 87.4 | 83.7, 86.1, 76.5 |
+| Xet pulls | 98.7, 86.6, 95.1 | 99.6, 94.4, 97.8 | 89.4, 73.0, 85.8 | 83.7, 83.2, 75.7 |
+| Whole-file pushes | 72.7, 24.2, 34.4 | 81.8, 51.5, 90.6 | 17.6, 5.9, 13.5 | 11.8, 17.6, 1.9 |
+| Xet pushes | 75.8, 30.3, 43.8 | 90.9, 66.7, 87.5 | 28.0, 2.0, 28.8 | 14.0, 10.0, 0 |
+| Migration, % | 24.8, 19.4, 23.9 | 24.9, 25.5, 26.3 | 16.8, 11.2, 13.7 | 12.5, 14.5, 7.8 |
+| Transfers given up | 0, 0, 0 | 0, 0, 0 | 0, 5, 0 | 0, 0, 20 |
+| Nodes' cores | 8.74, 9.01, 8.91 | 8.05, 7.98, 7.91 | 11.19, 9.91, 10.20 | 10.89, 10.08, 8.47 |
+| etcd's | 4.21, 3.76, 3.81 | 4.13, 3.59, 3.77 | 4.04, 3.44, 3.77 | 3.83, 3.54, 2.80 |
+| Disk servers' | 1.80, 1.99, 1.97 | 1.75, 1.84, 1.73 | 2.34, 1.79, 2.08 | 2.09, 1.97, 1.13 |
+| Gb/s for each busy core | 1.36, 1.36, 1.36 | 1.44, 1.49, 1.49 | 1.71, 1.98, 1.87 | 1.78, 1.92, 2.42 |
+
+- **At 20 Gb/s the later build was better in every pair,** and its nodes took a tenth less processor time. It was still late in two runs.
+- **At 30 it is no better,** and was worse in two pairs. Work fell behind in all six runs, so their figures for each core are no achievement, least of all the 2.42.
+- The host favoured the later build. Over each seed's two loads, the cores waited for it 50, 47 and 135 s under `32aa5db5`, and 34, 40 and 27 s under `1096269d`.
 
 ## The ladder
 

@@ -82,9 +82,26 @@ Then short stretches were given 8 steps at once, and a new pack's read-back 6 re
 So the rest of the miss is memory that has been freed. Giving it back at once meets the target, and cost downloads 30% more processor time in that one run, so it was not done.
 Receiving bodies into the arena would probably do the same for nothing.
 
+## On a quiet machine
+
+`measure real-size --size 2GB --targets-only --downloads /dev/shm --check` has run once on 32 AMD EPYC cores that ran nothing else, and once before on Xeon cores that also ran the tests.
+The machines differ, so the columns show no gain or loss of the code. The targets are in [the manual](../docs/performance.md#real-clients-beside-minio).
+
+| Over the time of MinIO, or of the legacy hub | `f1d5439f`, busy | `c808423f`, quiet |
+|---|---|---|
+| `aws s3 cp`, up | **1.53** | 1.197: 8.02 s against 6.70 |
+| The same down, cold | 1.00 | 0.84: 5.75 s against 6.81 |
+| `tessera`, a new file up and down | | 1.37 and 0.89 |
+| A push with a tenth changed | **0.56** | **0.56**: 3.13 s against 5.61 |
+| 3,000 small files, up | **1.25** | **1.79**: 2.95 s against 1.65 |
+| The same down | **1.01** | 0.92: 1.31 s against 1.41 |
+| `hf upload` before the switch | **1.46** | 1.287: 7.25 s against 5.64 |
+| A cold pull from four disks, over one disk's speed | 2.6 | 2.3 |
+| Peak MiB less the cached chunks, for a new large file | **515 to 701** | **565** by aws, **635** by `tessera`, and **525** on own disks |
+
 ## What is left
 
-Most targets for speed are still missed, by 1 to 28%, and no run had a quiet machine or 10 GB. These are the next things to try.
+Two targets for speed are still missed, by 12 and 79%, and two more were met by 1% or less in that one run. No run had 10 GB. These are the next things to try.
 
 - A part's PUT waits for the MD5 of its whole pack, and its read-back for the PUT. A cell with `checksum = "crc64nvme"` spares the first.
 - A small file's root and hint could share their transactions with those of its neighbours.
