@@ -4,7 +4,7 @@ use lab_fuzz::{TARGETS, Target};
 use proptest::collection::vec;
 use proptest::prelude::{Strategy, any, prop_oneof};
 use proptest::sample::{Index, select};
-use proptest::test_runner::{Config, TestRng, TestRunner};
+use proptest::test_runner::{Config, TestRunner};
 
 const CASES: u32 = 3_000;
 
@@ -39,8 +39,7 @@ fn search(target: &Target) {
         assert!(target.check(seed), "{} refuses its seed {}", target.name, seed.escape_ascii());
     }
     let config = Config { cases: CASES, failure_persistence: None, ..Config::default() };
-    let random = TestRng::deterministic_rng(config.rng_algorithm);
-    let outcome = TestRunner::new_with_rng(config, random).run(&changed(seeds), |input| {
+    let outcome = TestRunner::new(config).run(&changed(seeds), |input| {
         target.check(&input);
         Ok(())
     });
