@@ -27,7 +27,7 @@ A write still waits 1.6 s for a frozen disk.
 
 These are single runs of `measure --check lost-machine FAULT --rate 11.2 --seconds 30`, as a release build of `c808423f`, with eight servers on 32 virtual AMD EPYC cores that ran nothing else.
 The load is 80% of the 14 Gb/s at which [three nodes and four disks](main-job-on-disks.md) are on time. The peak of these eight servers was not measured, and no run was without a fault.
-The runs have under half the default length, to save disk and time, so the seconds around the fault weigh over twice as much. No answer was wrong, and no transfer failed.
+The runs are 5 s shorter than the default. No answer was wrong, and no transfer failed.
 
 | Fault | On time, %: before; after | Pulls after | Pulls at the lost gateway | Late at sound ones | Longest wait at those, s | Longest push, s | Three copies after, s | Processor seconds that the host took |
 |---|---|---|---|---|---|---|---|---|

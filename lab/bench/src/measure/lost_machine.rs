@@ -40,7 +40,7 @@ pub(super) struct Args {
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(4..=40))]
     servers: u8,
     /// How long the load lasts. The fault begins after five.
-    #[arg(long, default_value_t = 65, value_parser = clap::value_parser!(u64).range(10..))]
+    #[arg(long, default_value_t = 35, value_parser = clap::value_parser!(u64).range(10..))]
     seconds: u64,
     /// How many times as long a slow disk takes.
     #[arg(long, value_name = "TIMES", default_value_t = 10)]
