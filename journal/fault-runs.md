@@ -3042,3 +3042,12 @@ Three older leads were followed.
 
 The whole suite passed once, with 2,945 tests. Torture's 14 tests then passed twice more with fresh seeds, and 104 tests of the simulation, own disks, the laboratory, etcd's guard, readings and peers once more.
 The upgrade from `0ec98d25` gave the same 629 answers at each of its steps, both embedded and rolling. These were debug builds. The recorder last ran on `f1d5439f`.
+
+The recorder then ran nine acts side by side on that code, at a load of about 78. `teams`, `losses`, `impostors`, `absentees`, `locks` and `shortages` passed, and embedded `load` had only known breaches. **Two failed, each on one 503 that nothing excuses,** and neither has been traced:
+
+| Act | Seed | The request |
+|---|---|---|
+| `load`, on own disks | 963470957 | A commit raced its repository's switch and deletion, and was told that its outcome is unknown. |
+| `zones` | 502995306 | A purge took effect unlogged, while disk servers restarted in turn. |
+
+Three checks that had been eased are as they were: the fuzz test's fresh seeds, which then [found a bug](bugs/short_list_of_places.md); ten minutes for a simulation's test, of which the longest takes under three; and 35 s for `measure lost-machine`, where 65 had diluted the fault.

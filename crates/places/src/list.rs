@@ -54,9 +54,11 @@ pub struct PlaceList {
 }
 
 impl PlaceList {
-    /// So many places always include one that has each acknowledged write.
+    /// So many places always include one that has each acknowledged write. A list comes over the wire, and may be
+    /// too short to be real. That takes more places than it has, so it proves no absence.
     pub fn to_meet_every_write(&self) -> usize {
-        self.members.len() + 1 - COPIES
+        let places = self.members.len();
+        places.checked_sub(COPIES).unwrap_or(places) + 1
     }
 
     /// Whether that disk is on it.
@@ -103,4 +105,20 @@ pub fn choose(fit: &[Member], present: &[Member]) -> Vec<Member> {
     }
     chosen.sort_by(|one, other| one.disk.cmp(&other.disk));
     chosen
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_that_is_too_short_can_never_meet_every_write() {
+        let [disk, machine, zone, url] = Default::default();
+        let member = Member { disk, machine, zone, url };
+        let needed = [0, 1, 2, 3, 4, 5].map(|count| {
+            let members = vec![member.clone(); count];
+            PlaceList { number: ListNumber::default(), members }.to_meet_every_write()
+        });
+        assert_eq!(needed, [1, 2, 3, 1, 2, 3]);
+    }
 }
