@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tessera's admin API
-  version: 0.3.0
+  version: 0.4.0
   description: >
     What the operator's commands and the dashboard use. Any node answers for the whole store.
     Times are milliseconds since 1970. Every request under /api other than a GET is recorded in the
