@@ -1,5 +1,5 @@
 # Traefik in front of Tessera's gateways. This is its static configuration, and names itself as the
-# dynamic one too. docs/edge.md explains it.
+# dynamic one too. docs/operate/proxies.md explains it.
 
 entryPoints:
   hub:

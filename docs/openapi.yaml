@@ -792,7 +792,7 @@ components:
         converting: { type: integer }
         switched: { type: integer }
     Census:
-      description: The whole store's totals. commands.md defines them.
+      description: The whole store's totals. reference/commands.md defines them.
       type: object
       properties:
         counted_at: { type: integer }

@@ -1,7 +1,7 @@
 # A thousand nodes on a thousand disks
 
 Nothing that a node does may grow with the cluster. A test already showed that for one request and one idle node among 1,000 disks. It never had two nodes start together, or many volumes.
-So we read every loop and every start of a node and a disk server. [The manual](../docs/internals/fleet.md#what-grows-with-the-cluster) lists what still grows.
+So we read every loop and every start of a node and a disk server. [The manual](../docs/design/metadata.md#what-grows-with-the-cluster) lists what still grows.
 
 ## What grew
 

@@ -10,7 +10,7 @@ they run. Then two things go wrong after a restore:
 2. The bucket holds objects that the backup never heard of. To the collector they are strays, and it
    would delete the only copy of everything uploaded since.
 
-[docs/backup.md](../docs/backup.md) states the guarantee. This page says why it is built so. The
+[docs/operate/backup.md](../docs/operate/backup.md) states the guarantee. This page says why it is built so. The
 options were weighed by argument, and only the chosen ones were built.
 
 ## How to copy

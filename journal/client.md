@@ -5,7 +5,7 @@
 Users of the stock client report downloads that hang, corrupt files called a success, and transfers
 that start again from zero. It also fails for good on a pack that has been collected. Ours must fix
 those, be at least as fast, and pull the next checkpoint with at most 1.15 times its changed chunks.
-[The guide](../docs/client.md) says what it does. Only the design below was built.
+[The guide](../docs/use/client.md) says what it does. Only the design below was built.
 
 | Question | Choice | Instead of | Why |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Every run of the fault tests
 
-The failed runs are here too. [Faults](../docs/faults.md) has the method.
+The failed runs are here too. [Faults](../docs/design/testing.md) has the method.
 
 ## Torture
 
@@ -28,7 +28,7 @@ excuse a request that got no answer. [The present rules](../lab/torture/README.m
 
 ### What was excused
 
-[The promises](../docs/promises.md) allow these.
+[The promises](../docs/reference/promises.md) allow these.
 
 | | 30 machines | The other nine runs |
 |---|---|---|
@@ -343,7 +343,7 @@ None of the four bugs that broke promises on 428b783 showed again. In `load`, 36
 There curl and wget got the documented 412 in 7 and 13 downloads whose path had not changed since they began. In `memory` a node peaked at 599 and 485 MiB of 832.
 
 **`clones` failed in seed 5407, and was not run again.** Its second clone ended with exit 6, since it lacked the store's last two commits. That is what
-[a store on an old disk must do](../docs/runbooks.md). The act clones a disk while its nodes run, and only waits two seconds for them to fall quiet, so they probably
+[a store on an old disk must do](../docs/operate/runbooks.md). The act clones a disk while its nodes run, and only waits two seconds for them to fall quiet, so they probably
 wrote a checkpoint before the clone had started. That race was [mended later](#commit-4669671).
 
 A second reader has checked the three corrections of the acts that were new at 428b783.
@@ -572,7 +572,7 @@ The machine's load was 23 to 233 as they ended. `upgrade` and `mixed` began with
 | 6100 | cluster | `refusals` | 2,109 | 1 | None | |
 | 6103 | cluster | `space` | 1,472 | 4 | None | |
 
-**`markers` failed by its own mistake.** Since 15beac23, a restore that meets a damaged entry of the deletion log names it and points to [the guide](../docs/backup.md#when-an-entry-of-the-deletion-log-is-missing),
+**`markers` failed by its own mistake.** Since 15beac23, a restore that meets a damaged entry of the deletion log names it and points to [the guide](../docs/operate/backup.md#when-an-entry-of-the-deletion-log-is-missing),
 which has the operator store the line `end` under that name. The act knew only the earlier advice, to remove it. It now follows the guide, once for each entry that is named, and judges all else as before.
 A second reader found that correction as strict: an entry that is named again after its mending is still a breach.
 
@@ -853,7 +853,7 @@ Of 10 runs, with 144,140 operations and 118 faults, 1 failed. Every planted answ
 | 7160 | cluster | `load` | 32,735 | 31 | P46: 2 | See below. It also did too little: no long copy was resumed. |
 
 **`load` failed on the cluster.** Two uploads were refused for the quota, 0.5 and 13 s after acknowledged purges had emptied the account. The next, 7 s later and through another gateway, was accepted.
-Just before those purges, a refusal by the same gateway had taken 4.9 s amid faults of etcd and of a node. After a count a gateway [rested ten times as long as it took](../docs/quotas.md), and refused on its old estimate meanwhile.
+Just before those purges, a refusal by the same gateway had taken 4.9 s amid faults of etcd and of a node. After a count a gateway [rested ten times as long as it took](../docs/operate/users.md), and refused on its old estimate meanwhile.
 That is very probably [the cause](bugs/slow_count_refuses_freed_room.md). It breaks P46, by which room is free at once after a purge. Nothing was lost.
 
 In the two runs of `load`, curl or wget got the documented 412 in 7 downloads whose path had not changed since they began.
@@ -2742,7 +2742,7 @@ The recorder made 42 runs of 34 acts, all on the embedded store, with debug buil
 |---|---|---|
 | 61730101 `restores` | The judge crashed, and then counted 87 reads of at least 100. | The act. Its new planted answer had no digest, and a restore that repeats removals leaves fewer files. It now has four more owners, who remove nothing. |
 | 61730306 `splits` | `verify` said that the migration was paused. | The act and the guide. A split is a restore, and so pauses. Both now resume. |
-| 61730201 `load` | A resume by huggingface_hub 0.36 got a 412, though its path had not changed during the download. | Its gateway was killed. That release drops its cookies when it resumes, and the path had had other content, so [the refusal is as documented](../docs/lfs.md). A request without cookies gets the same from 0ec98d25. The judge knows this breach only of curl and wget, and was left as it is. |
+| 61730201 `load` | A resume by huggingface_hub 0.36 got a 412, though its path had not changed during the download. | Its gateway was killed. That release drops its cookies when it resumes, and the path had had other content, so [the refusal is as documented](../docs/reference/api.md). A request without cookies gets the same from 0ec98d25. The judge knows this breach only of curl and wget, and was left as it is. |
 
 With one of two cells destroyed, some purges in `cells` took 6 s, where the others took 1 s. That was not traced.
 

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The recorder and the checker in `lab/torture` know the product only by what clients send and get
-back. [Promises](../docs/promises.md) says what they check, and [faults](../docs/faults.md) has the
+back. [Promises](../docs/reference/promises.md) says what they check, and [faults](../docs/design/testing.md) has the
 figures. This page is about the times when the check itself was wrong, or too weak.
 
 ## An honest upload was refused

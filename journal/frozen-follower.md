@@ -9,7 +9,7 @@ A read needs only [two members](two-member-reads.md), so a frozen follower shoul
 - **The long wait was not caused by the freeze.** That pull began at 1.8 s, and the member was frozen at 6.7. It spent 7.6 s in the check of a file of 183 MB that was still on the legacy hub.
 - **The loss is one second.** In the fourteenth, 32% of pulls were on time, and the longest waits for the metadata were 200 to 430 ms. In the other seconds after the freeze, 69 to 100% were.
 
-The group took about 140 writes a second, so that is when the frozen member came to be 1,000 behind. Both other guards then [check their whole databases](../docs/internals/etcd.md#the-guard), and one checks the leader's too.
+The group took about 140 writes a second, so that is when the frozen member came to be 1,000 behind. Both other guards then [check their whole databases](../docs/design/metadata.md#the-guard), and one checks the leader's too.
 They did that as fast as they could, on two cores each, while every call needed both members. We inferred this from the time; the guards' logs were not read.
 
 ## On one machine

@@ -59,5 +59,5 @@ not try.
 
 In network namespaces, with ten daemons and a grace of 3 s, `bench namespaces` at `1.6,freeze=osd` had a longest wait of 2.1 s and no failed pull (one run).
 
-On separate machines with a grace of 8 s, the [fault tests](../docs/faults.md) saw waits of 9 to 12 s. So the
+On separate machines with a grace of 8 s, the [fault tests](../docs/design/testing.md) saw waits of 9 to 12 s. So the
 target is met only where machines are steady enough for a short grace.

@@ -1,6 +1,6 @@
 # What an idle node costs
 
-[The manual](../docs/internals/fleet.md) says what a node does now. This is why.
+[The manual](../docs/design/metadata.md) says what a node does now. This is why.
 
 ## The problem
 

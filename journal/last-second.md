@@ -46,5 +46,5 @@ We first put the sum of the counts of all groups in the name, which needed no kn
 and the sum then hides the loss. The name now has the count of the group that holds the pin. The name is chosen while the pin is still on its way,
 so it holds the count that the process's next commit will have. On a busy node that may be a commit just ahead of the pin's.
 
-The node's file is not synced, and no commit waits for it, because a gateway's disk is busy with its cache. [The promises](../docs/promises.md#what-no-server-can-do) say what
+The node's file is not synced, and no commit waits for it, because a gateway's disk is busy with its cache. [The promises](../docs/reference/promises.md#what-no-server-can-do) say what
 is left, and why nothing can be done about it.

@@ -77,4 +77,4 @@ and 1.6 s before, and 1.7, 1.4 and 1.6 s after. A pull makes no scan and no comm
 
 **We left the election timeout at a second.** Halving it gains 0.8 s more, but a member answers nothing while it
 syncs, and we could not try it on slow disks. The 4.4 s was for a whole request, on machines where one took 1.9 s with no
-fault. This benchmark does not repeat that; [the fault runs](../docs/faults.md) do.
+fault. This benchmark does not repeat that; [the fault runs](../docs/design/testing.md) do.

@@ -51,7 +51,7 @@ There are five new stories. In `outages`, clients share gateways, pause between 
 absent, and a node may be cut off just after a call takes effect. `damage` adds reads that come back absent, short or with a flipped
 bit, and chunks that rot. `files-at-switch` runs the same clients across a switch. `lies` gives migration a legacy hub that answers
 falsely, and runs `verify` amid the lies. `mistakes` has an empty bucket, a copied store, and a restore under faults that one node lives through.
-[The promises](../docs/promises.md) has torture's new faults, and what each fault now excuses.
+[The promises](../docs/reference/promises.md) has torture's new faults, and what each fault now excuses.
 
 ## Does it find them unaided?
 

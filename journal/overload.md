@@ -10,7 +10,7 @@ Downloads that share a full link all slow down together. With links of 200 MB/s,
 
 ## The design
 
-A download either begins at once and is never slowed, or waits before its first byte. [The manual](../docs/overload.md) has the rules, and
+A download either begins at once and is never slowed, or waits before its first byte. [The manual](../docs/operate/proxies.md) has the rules, and
 [`crates/admission`](../crates/admission/src/lib.rs) the code. The hard part is not the queue. It is telling a full gateway from slow clients.
 
 | Question | Choice | Why |

@@ -78,4 +78,4 @@ With the chosen rule and 650 disks, the model has 1,950 triples as written, 2,12
 
 With `T` triples on `n` machines of one disk, `k` that fail at once lose some volume with the chance 1 − exp(−T · k(k−1)(k−2) / n(n−1)(n−2)).
 One by one, with a yearly rate `r` and a repair that takes `w` years, a triple is lost at most 3r · (rw)² times a year: one disk fails, and then both others within `w`.
-[The manual](../docs/disks.md#the-chance-of-a-loss) has the results for 18 PB. Both leave out damage on the last copy, and failures that share a cause.
+[The manual](../docs/operate/disks.md#the-chance-of-a-loss) has the results for 18 PB. Both leave out damage on the last copy, and failures that share a cause.

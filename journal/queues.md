@@ -96,7 +96,7 @@ But migration fell under its 22%, and two transfers were given up after 10 s. It
 The other main jobs on those sets were worse. The first set had 69.5 / 61.5 with (c), and 76.6 / 65.9 with (d) and fewer read-backs, while nginx had 97.3. The second had 40.8 / 33.6 with (d) and **35.8 / 23.1** with (e),
 and gave up 3 and 41 transfers. One of its storage daemons lost half of its time to its host. No answer was wrong in any run.
 
-Not built: fronts that read no packs, since that is the hop which (a) removes; and a copy of each pack that a second request could really reach, which needs [two cells](../docs/cells.md#two-copies).
+Not built: fronts that read no packs, since that is the hop which (a) removes; and a copy of each pack that a second request could really reach, which needs [two cells](../docs/operate/grow.md#two-copies).
 
 ## The result
 

@@ -22,7 +22,7 @@ the file's first packs while the client is still busy with its token.
 The notes last a second, and that is the price: a URL may outlive a purge by so long on another node. The
 independent check found this before we had written it down. We could close the gap by making each purge
 wait out the second before it is acknowledged, but scripts purge files by the thousand, one at a time, and
-a node that is cut off would go on serving anyway. [The bound is documented](../docs/protocols.md) and
+a node that is cut off would go on serving anyway. [The bound is documented](../docs/reference/api.md) and
 checked. A second price is that a HEAD which is never followed by a GET may load up to sixteen tables.
 
 ## Read-ahead makes queues

@@ -96,7 +96,7 @@ then have cleared the block without changing an answer. A read by branch, tag or
 No route lists old names. So a gateway stores an alias whenever the hub redirects a name, and redirects it itself,
 as the hub does. It [goes on asking](bugs/old_name_leads_to_wrong_repository.md) until `verify` has passed. We weighed serving the old name in place. But rights, tickets and the audit log all go by name, and a redirect
 leaves one name for each repository. An alias is read only after a name has been found missing. An old name that nobody uses
-while the hub is on cannot be known: [the guide](../docs/migration.md) says how to add it. If the hub ignores case, which we find by trying,
+while the hub is on cannot be known: [the guide](../docs/migrate/hub.md) says how to add it. If the hub ignores case, which we find by trying,
 each repository gets one alias that covers every spelling.
 
 A renamed repository is a new incarnation here, because its records lie in the partition of its name. That undid purges. They are

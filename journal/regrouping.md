@@ -12,7 +12,7 @@ The targets: reads never stop, a commit waits under a second, and any process ma
 
 An earlier study, with a model and no code, proposed a key for each group and partition that every read fetches and every commit compares.
 Its steps were to copy, freeze, copy the difference, compare digests, and hand over with one conditional write. That frame stands.
-Its model had no rollbacks, witnesses or positions. [The manual](../docs/internals/moves.md) has the protocol as built.
+Its model had no rollbacks, witnesses or positions. [The manual](../docs/design/metadata.md) has the protocol as built.
 
 The options below were weighed by reasoning and in the models. Only the chosen ones were built.
 

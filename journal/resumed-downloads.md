@@ -47,7 +47,7 @@ The seven days were a clock in a safety argument, and we had left `curl -C -` an
 
 The record now changes at most twice, so a node can remember it, and only a resume reads it again. The library and the tools have separate records,
 since neither continues the other's files. The price is one small record for each path that these clients have fetched on a branch, which is never removed, and a 412 for an honest
-`curl -r N-` on a path that has changed. Its message names the ways round. [The promises](../docs/promises.md#what-no-server-can-do) list what no server can tell.
+`curl -r N-` on a path that has changed. Its message names the ways round. [The promises](../docs/reference/promises.md#what-no-server-can-do) list what no server can tell.
 
 ## What that missed
 

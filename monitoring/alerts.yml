@@ -10,7 +10,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          runbook_url: docs/runbooks.md#tesseranodedown
+          runbook_url: docs/operate/runbooks.md#tesseranodedown
 
       - alert: TesseraNodeUnready
         expr: >
@@ -19,7 +19,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} runs, but says that clients should not be sent to it."
-          runbook_url: docs/runbooks.md#tesseranodeunready
+          runbook_url: docs/operate/runbooks.md#tesseranodeunready
 
       - alert: TesseraRequestsFailing
         expr: >
@@ -29,7 +29,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value | humanizePercentage }} of requests fail."
-          runbook_url: docs/runbooks.md#tesserarequestsfailing
+          runbook_url: docs/operate/runbooks.md#tesserarequestsfailing
 
       - alert: TesseraDownloadsCutShort
         expr: >
@@ -37,7 +37,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Downloads were cut short because their bytes could not be had."
-          runbook_url: docs/runbooks.md#tesseradownloadscutshort
+          runbook_url: docs/operate/runbooks.md#tesseradownloadscutshort
 
       - alert: TesseraResolveSlow
         expr: >
@@ -46,7 +46,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Resolving a path takes {{ $value | humanizeDuration }}; at 10 s clients return stale files."
-          runbook_url: docs/runbooks.md#tesseraresolveslow
+          runbook_url: docs/operate/runbooks.md#tesseraresolveslow
 
       - alert: TesseraMetadataFailing
         expr: >
@@ -55,7 +55,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Calls to etcd keep failing."
-          runbook_url: docs/runbooks.md#tesserametadatafailing
+          runbook_url: docs/operate/runbooks.md#tesserametadatafailing
 
       - alert: TesseraMetadataUnsound
         expr: >
@@ -63,7 +63,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "etcd group {{ $labels.group }} has lost writes or a member, is damaged, is full or is misconfigured."
-          runbook_url: docs/runbooks.md#tesserametadataunsound
+          runbook_url: docs/operate/runbooks.md#tesserametadataunsound
 
       # The guard gives each group a quota of 8 GiB. Change both figures if you have raised it.
       - alert: TesseraMetadataFilling
@@ -74,7 +74,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "etcd group {{ $labels.group }} is three quarters full, or will be full within six months."
-          runbook_url: docs/runbooks.md#tesserametadatafilling
+          runbook_url: docs/operate/runbooks.md#tesserametadatafilling
 
       - alert: TesseraCellFailing
         expr: >
@@ -84,7 +84,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value | humanizePercentage }} of calls to cell {{ $labels.cell }} fail."
-          runbook_url: docs/runbooks.md#tesseracellfailing
+          runbook_url: docs/operate/runbooks.md#tesseracellfailing
 
       - alert: TesseraOneCopy
         expr: max(tessera_copies_waiting_bytes) and max(tessera_copies_wait_seconds) > 60
@@ -92,14 +92,14 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value | humanize }}B still have only one copy."
-          runbook_url: docs/runbooks.md#tesseraonecopy
+          runbook_url: docs/operate/runbooks.md#tesseraonecopy
 
       - alert: TesseraCellLost
         expr: max(tessera_copies_lost_cells) > 0
         labels: { severity: page }
         annotations:
           summary: "A cell is taken for lost, and its packs have one copy until they are copied anew."
-          runbook_url: docs/runbooks.md#tesseracelllost
+          runbook_url: docs/operate/runbooks.md#tesseracelllost
 
       - alert: TesseraDisksShort
         expr: >
@@ -109,7 +109,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "An own disk is silent, volumes or logs lack copies, or no worker is watching them."
-          runbook_url: docs/runbooks.md#tesseradisksshort
+          runbook_url: docs/operate/runbooks.md#tesseradisksshort
 
       - alert: TesseraDisksEndangered
         expr: max(tessera_disks_endangered_volumes) > 0
@@ -117,7 +117,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} volumes have one copy that answers, or none."
-          runbook_url: docs/runbooks.md#tesseradisksendangered
+          runbook_url: docs/operate/runbooks.md#tesseradisksendangered
 
       - alert: TesseraDisksFilling
         expr: max(tessera_disks_free_bytes) / max(tessera_disks_size_bytes) < 0.15
@@ -125,7 +125,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the own disks is free."
-          runbook_url: docs/runbooks.md#tesseradisksfilling
+          runbook_url: docs/operate/runbooks.md#tesseradisksfilling
 
       - alert: TesseraStoreFull
         expr: >
@@ -133,7 +133,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Uploads are refused for lack of room."
-          runbook_url: docs/runbooks.md#tesserastorefull
+          runbook_url: docs/operate/runbooks.md#tesserastorefull
 
       - alert: TesseraDataDamaged
         expr: >
@@ -141,7 +141,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} packs are missing or corrupt."
-          runbook_url: docs/runbooks.md#tesseradatadamaged
+          runbook_url: docs/operate/runbooks.md#tesseradatadamaged
 
       - alert: TesseraCollectionNotFinishing
         expr: >
@@ -151,7 +151,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "No collection has finished for days."
-          runbook_url: docs/runbooks.md#tesseracollectionnotfinishing
+          runbook_url: docs/operate/runbooks.md#tesseracollectionnotfinishing
 
       - alert: TesseraCollectionCapped
         expr: >
@@ -159,7 +159,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "A collection stopped at its cap, with {{ $value | humanize }}B of garbage left."
-          runbook_url: docs/runbooks.md#tesseracollectioncapped
+          runbook_url: docs/operate/runbooks.md#tesseracollectioncapped
 
       # Only workers state an interval. While none is up, the default of a day is assumed.
       - alert: TesseraBackupTooOld
@@ -170,7 +170,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The metadata has no scheduled backup, or the newest is overdue."
-          runbook_url: docs/runbooks.md#tesserabackuptooold
+          runbook_url: docs/operate/runbooks.md#tesserabackuptooold
 
       - alert: TesseraLegacyHubUnreachable
         expr: >
@@ -179,7 +179,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $value }} nodes cannot use the legacy hub, so repositories that have not switched are unavailable."
-          runbook_url: docs/runbooks.md#tesseralegacyhubunreachable
+          runbook_url: docs/operate/runbooks.md#tesseralegacyhubunreachable
 
       - alert: TesseraLegacyHubDenies
         expr: >
@@ -188,7 +188,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The legacy hub says that repositories which it had do not exist."
-          runbook_url: docs/runbooks.md#tesseralegacyhubdenies
+          runbook_url: docs/operate/runbooks.md#tesseralegacyhubdenies
 
       - alert: TesseraMigrationStuck
         expr: >
@@ -197,4 +197,4 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Some repositories keep failing to migrate."
-          runbook_url: docs/runbooks.md#tesseramigrationstuck
+          runbook_url: docs/operate/runbooks.md#tesseramigrationstuck

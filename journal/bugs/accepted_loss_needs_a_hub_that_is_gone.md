@@ -7,7 +7,7 @@
 **Cause.** That fix withdraws the verdict, and the repository counts as not having switched.
 
 **Fix.** The refusal names each such repository with its id, and `salvage` and `drop` [can do without the hub](empty_stand_in_ends_tokens.md). With `--hub-is-gone` they set the copy aside
-first, as a denial would have. [The runbook](../../docs/runbooks.md#the-group-has-lost-acknowledged-writes) says so.
+first, as a denial would have. [The runbook](../../docs/operate/runbooks.md#the-group-has-lost-acknowledged-writes) says so.
 
 **Test.** `a_store_whose_switches_were_lost_can_leave_a_hub_that_is_gone` in `lab/scenarios/tests/engines/rollback.rs`.
 

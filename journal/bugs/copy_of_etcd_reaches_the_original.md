@@ -19,7 +19,7 @@ A node that runs while a group is added notes its own, since nodes may reach one
 Only the address of its bucket differs. To refuse stored URLs at every start would work too, but a node could then not restart after `add-group` until its file was edited.
 
 **What is left.** A node that starts while such a copy is down has the same settings as a node of the original with an old list, and sees the same. That one must find the original, so no fix is possible.
-Nor is a twin noticed while the original or the cells do not answer. A copy that has both the original's addresses and its cells is the original on older disks, which [the witness](../../docs/internals/rollbacks.md) stops.
+Nor is a twin noticed while the original or the cells do not answer. A copy that has both the original's addresses and its cells is the original on older disks, which [the witness](../../docs/design/metadata.md) stops.
 
 **Test.** The three of `engines/copied_disks.rs`.
 

@@ -15,7 +15,7 @@ creator, the operator's token is now tried on that owner's repositories. If it i
 At first only the owner's first hundred records of the same kind were looked through, and a denial counted only after a switch. Now any model or dataset of hers that came
 from the hub will do, also one that has not switched or is set aside.
 
-If the hub has never shown any repository of that owner, nothing is left to try. That is [a name which the hub has denied every time](../../docs/promises.md), and
+If the hub has never shown any repository of that owner, nothing is left to try. That is [a name which the hub has denied every time](../../docs/reference/promises.md), and
 `verify` reports the collision.
 
 **Test.** `a_token_that_has_lost_its_role_for_one_owner_frees_none_of_her_names` and the test that follows it, in `lab/scenarios/tests/migration/vacancy.rs`.

@@ -10,7 +10,7 @@ would do the same to a sound build.
 other logs or checked the suspect packs. The error also advised removing the entry, which is safe only once the store's nodes have stopped.
 
 **Fix.** An entry that is not whole counts as one that is not found. A collection warns of it and leaves it alone. A restore, which needs
-it, stops before it claims anything and points to the way out in docs/backup.md. Torture now also audits a store that did not recover, and
+it, stops before it claims anything and points to the way out in docs/operate/backup.md. Torture now also audits a store that did not recover, and
 still fails that run. It also fails a run whose last collection warns of a damaged entry, as it did while that was an error.
 
 **Test.** `a_damaged_entry_stops_no_collection_and_a_restore_says_how_to_get_past_it`.

@@ -9,7 +9,7 @@ got a 503 that names the hub. The packs have no part in it: with the hub up, the
 not for the 25 seconds of a forwarded write.
 
 **Fix.** A question that comes before a write waits for the legacy hub no longer than the write would, which is the 25 seconds that
-[the guide](../../docs/migration.md) gives. A creation and a commit's look at its branch had the same wait, and now go by the same rule. An engine
+[the guide](../../docs/migrate/hub.md) gives. A creation and a commit's look at its branch had the same wait, and now go by the same rule. An engine
 is still waited for longer. A duplicate is also told at once if the hub's denials cannot be believed, as a creation is.
 
 **Test.** `a_duplicate_does_not_wait_for_a_dead_hub_as_it_would_for_an_engine`.

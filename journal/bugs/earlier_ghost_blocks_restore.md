@@ -1,7 +1,7 @@
 # A ghost that an earlier release left stops a restore (open)
 
 **How it showed.** A bucket lists an entry of the deletion log that an earlier release deleted, and answers a GET for it with a 404. A restore stops
-before it takes the cells, until the operator [clears the name](../../docs/backup.md#when-an-entry-of-the-deletion-log-is-missing).
+before it takes the cells, until the operator [clears the name](../../docs/operate/backup.md#when-an-entry-of-the-deletion-log-is-missing).
 
 **Found by.** Not recorded. It came to light during the work on other fixes.
 

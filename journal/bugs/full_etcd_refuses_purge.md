@@ -12,7 +12,7 @@ of its disk for them. Nothing kept the end of etcd's quota.
 **Fix.** etcd overlooks puts in nested transactions, and only two counters outside them made it refuse our batches. The work that may use the embedded store's reserve
 now nests those too (`metadata/src/etcd/overdraft.rs`). That is purges, deletions, changes of visibility, collection, the operator's commands and a node's start.
 A limit below the quota was not needed, and would have had to guess both the quota and the size. Other writes are refused until the operator
-[clears etcd's alarm](../../docs/production.md#metadata), which etcd never does by itself.
+[clears etcd's alarm](../../docs/operate/deploy.md#metadata), which etcd never does by itself.
 
 **Test.** `a_full_group_takes_purges_deletions_and_collections_but_no_upload`.
 

@@ -12,7 +12,7 @@ that GET, although it carries the HEAD's cookie. There was one cookie for all pa
 loses that cookie. The other says what the process has been given, and decides whether it may resume. The refused GET may be a stream of
 `HfFileSystem`, so the status is a 503 in the releases where only streams repeat one. We first sent a 503 to all, and 0.36 repeated its
 download. A process keeps the cookies of its last 36 paths, since the library copies all its cookies for each request. A GET that has lost
-its cookie [cannot be protected](../../docs/promises.md#what-no-server-can-do).
+its cookie [cannot be protected](../../docs/reference/promises.md#what-no-server-can-do).
 
 **Test.** `the_library_never_files_a_newer_version_under_an_older_commit` and `another_head_in_the_process_does_not_let_a_stream_resume` in
 `lab/scenarios/tests/clients/overwrites.rs`. Two more tests there guard against refusing a stream, and against too many cookies.

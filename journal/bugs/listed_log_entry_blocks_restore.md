@@ -12,7 +12,7 @@ that is falsely denied.
 A node that withdraws an entry merges it too. A collection passes over an entry that it cannot find, and clears an explained ghost with a
 PUT and a DELETE. A restore reads the log once before it claims anything. The same ghost could be a proof of a listing, an expired entry of
 either log, or the claim of an earlier epoch, and none of those stops a restore now. A ghost that an earlier release left has no
-explanation, and docs/backup.md gives the way out. That part is open, and `known-issues/stuck/earlier_ghost_blocks_restore.py` shows it.
+explanation, and docs/operate/backup.md gives the way out. That part is open, and `known-issues/stuck/earlier_ghost_blocks_restore.py` shows it.
 
 **Test.** `names_that_are_listed_after_their_deletion_stop_no_restore_and_no_collection` and
 `an_entry_that_nothing_explains_stops_a_restore_before_it_takes_the_cells`.

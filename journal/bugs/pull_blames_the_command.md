@@ -1,7 +1,7 @@
 # `tessera pull` calls its command wrong when a file has become a folder
 
 **How it showed.** `weights` was pulled, and a commit then replaced it with `weights/1`. The same pull said "File exists" and exited with 2, which means that the command or a setting is wrong.
-[The exit codes](../../docs/commands.md) give 5 for a conflict with the present state, and a link in the same place gets that. Nothing is lost, and the pull succeeds once the file has been removed.
+[The exit codes](../../docs/reference/commands.md) give 5 for a conflict with the present state, and a link in the same place gets that. Nothing is lost, and the pull succeeds once the file has been removed.
 
 **Found by.** A tester of the clients.
 

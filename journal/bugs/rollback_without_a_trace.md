@@ -19,7 +19,7 @@ batch of commits, which is a fourth replica:
 - The client has its acknowledgement, but neither protocol has it show that to us later.
 - Writing the checkpoint more often narrows the gap, and never closes it.
 
-[The promises](../../docs/promises.md#what-no-server-can-do) list the evidence that is used.
+[The promises](../../docs/reference/promises.md#what-no-server-can-do) list the evidence that is used.
 
 **Test.** `a_rollback_is_noticed_although_no_node_or_cell_remembers_the_lost_writes`, which is expected to fail.
 

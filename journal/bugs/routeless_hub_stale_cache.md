@@ -13,5 +13,5 @@ after every error except `RevisionNotFound` and `EntryNotFound`.
 **Test.** `no_release_hides_a_refusal_by_the_legacy_hubs_proxy_behind_its_cache` in `lab/scenarios/tests/clients/stale.rs`, and
 `a_refusal_is_explained_by_a_code_or_a_message_but_a_404_only_by_an_absence` in `crates/legacy/tests/awkward_hubs.rs`.
 
-**Cost.** Such a download fails at once, with the guard's obscure error, and is not held as it is for a 503. A proxy that speaks as the hub does is still believed, like any [denial](../../docs/promises.md):
+**Cost.** Such a download fails at once, with the guard's obscure error, and is not held as it is for a 503. A proxy that speaks as the hub does is still believed, like any [denial](../../docs/reference/promises.md):
 one that answers 401, gives a reason for its 403, or refuses to say whose a token is with a 403. The library then uses its cache, as it does for anyone who has lost access.

@@ -20,5 +20,5 @@ A thread that began after its guard last looked stops a moment late, unless the 
 `an_empty_member_is_filled_although_both_others_are_damaged` and `a_member_starts_although_etcd_sets_a_broken_file_aside` keep honest work going, and passed before the fix too.
 
 **Cost.** A member that is filled, or starts far behind, reads the whole database once more before it serves. That was not timed on a full group.
-With two bad disks, a group runs on two members, or waits, until the [operator vouches](../../docs/runbooks.md#members-hold-different-records). Meanwhile the member tries again at growing intervals of up to five minutes,
+With two bad disks, a group runs on two members, or waits, until the [operator vouches](../../docs/operate/runbooks.md#members-hold-different-records). Meanwhile the member tries again at growing intervals of up to five minutes,
 and etcd keeps up to five of the refused files on its disk.

@@ -8,7 +8,7 @@
 
 **Fix.** They are counted on the wall clock too, and whichever has run further is believed (`Stopwatch` in `runtime/src/clock.rs`).
 
-A pause that stops every clock of a machine [cannot be seen](../../docs/promises.md#what-no-server-can-do). And a root that another gateway hands over is dated by the steady clock alone,
+A pause that stops every clock of a machine [cannot be seen](../../docs/reference/promises.md#what-no-server-can-do). And a root that another gateway hands over is dated by the steady clock alone,
 so one that arrives at the very moment of a suspension is still trusted for the rest of its second.
 
 **Test.** `a_node_that_was_suspended_notices_a_revocation_at_once` in `crates/accounts/tests/access.rs`.

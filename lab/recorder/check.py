@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records what clients send and get back while nodes fail under load, and judges the record against docs/promises.md.
+"""Records what clients send and get back while nodes fail under load, and judges the record against docs/reference/promises.md.
 
     TESSERA_TOOLS=DIR python3 check.py BIN_DIR --seed N [--embedded | --disks] [--acts NAME...] [--out DIR]
 

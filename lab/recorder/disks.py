@@ -201,7 +201,7 @@ def restart_disk_servers(estate):
 
 
 def restore(stage, backup, promise="P39", flags=()):
-    """Follows docs/backup.md. If files are called lost, that is a breach, but the others can still be judged."""
+    """Follows docs/operate/backup.md. If files are called lost, that is a breach, but the others can still be judged."""
     store = stage.estate.store
     stage.stop_nodes()
     empty_metadata(stage)

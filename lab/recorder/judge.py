@@ -1,4 +1,4 @@
-"""Judges the stories in a record against docs/promises.md. It knows nothing but what the record holds."""
+"""Judges the stories in a record against docs/reference/promises.md. It knows nothing but what the record holds."""
 import collections
 import functools
 import heapq

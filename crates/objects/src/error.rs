@@ -47,7 +47,7 @@ pub enum Error {
     EarlierEpoch { cell: u16 },
     #[error(
         "the entry {name} of the deletion log is listed, but not found or not whole; try again, \
-         and if it stays so, see \"When an entry of the deletion log is missing\" in docs/backup.md"
+         and if it stays so, see \"When an entry of the deletion log is missing\" in docs/operate/backup.md"
     )]
     MissingFromLog { name: String },
     #[error("the object store cannot be used as configured: {cause}")]

@@ -58,7 +58,7 @@ def damage_all(stage, harm):
 def follow_advice(stage, *words, purged=None):
     cell, mended = Cell(stage.estate), set()
     while (done := stage.command(*words))["exit"]:
-        if (entry := re.search(r"the entry \d+:(\S+) of the deletion log .* docs/backup.md", done["error"])) and entry[1] not in mended:
+        if (entry := re.search(r"the entry \d+:(\S+) of the deletion log .* docs/\S*backup.md", done["error"])) and entry[1] not in mended:
             cell.rewrite(entry[1], lambda _: b"end\n")  # as that guide says
             mended.add(entry[1])
             continue

@@ -9,7 +9,7 @@ from acts.attacks import hold_open
 
 MIB = 1 << 20
 SETTINGS = {"CACHE": 32, "READ": 32, "UPLOAD": 256, "REQUEST": 128, "CONNECTION": 256}  # in MiB
-VERIFYING = 128  # what docs/configuration.md allows besides, for the files of chunk clients
+VERIFYING = 128  # what docs/reference/settings.md allows besides, for the files of chunk clients
 
 
 def play(stage):

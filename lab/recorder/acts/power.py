@@ -67,7 +67,7 @@ def lose_power(stage, drives, names):
 
 
 def vouch(stage, drives):
-    """One member is gone for good when a second loses power. As docs/production.md says, the operator vouches for that one's disk."""
+    """One member is gone for good when a second loses power. As docs/operate/deploy.md says, the operator vouches for that one's disk."""
     estate, members = stage.estate, etcd_members(stage.estate)
     gone, stopped = stage.rng.sample([name for name, (group, _) in members.items() if group == 0], 2)
     with stage.faults.fault("gone-and-vouched", gone):

@@ -73,7 +73,7 @@ def hanging(drive: Drive) -> Iterator[None]:
 
 
 def turn_on_tls(holders: Holders) -> None:
-    """Follows docs/disks.md."""
+    """Follows docs/operate/disks.md."""
     stage, estate = holders.stage, holders.estate
     authority, server = f"{estate.folder}/authority", f"{estate.folder}/server"
     signed = ["-CA", f"{authority}.pem", "-CAkey", f"{authority}.key", "-addext", "subjectAltName=IP:127.0.0.1"]

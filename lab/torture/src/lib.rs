@@ -1,7 +1,7 @@
 //! The independent check of Tessera's promises, under faults and load.
 //!
 //! It was written from the documents and the public protocols, and knows the product only by what
-//! clients send and get back. `docs/promises.md` lists the promises, and how each is checked.
+//! clients send and get back. `docs/reference/promises.md` lists the promises, and how each is checked.
 //!
 //! - [`workload`] drives both protocols and records a [`history`].
 //! - [`faults`] strikes the processes of a store and a legacy hub meanwhile.

@@ -19,7 +19,7 @@ use crate::legacy::Legacy;
 use crate::{Error, Obstacle, Reason, Result};
 
 const KEYS: &str = "MinIO lists no key such as `run/model.bin` while it has a key `run`. Find them on \
-    its disk, as docs/buckets.md shows, and give them to `tessera migrate verify --inventory`";
+    its disk, as docs/migrate/bucket.md shows, and give them to `tessera migrate verify --inventory`";
 const UPLOADS: &str = "MinIO lists no upload that was opened before its last restart, or on another \
     of its nodes. Complete there any that was opened directly, and run `tessera migrate start`";
 

@@ -1,4 +1,4 @@
-//! The Hub API, as `huggingface_hub` uses it. `docs/hub-api.md` lists the routes.
+//! The Hub API, as `huggingface_hub` uses it. `docs/reference/api.md` lists the routes.
 
 mod browse;
 mod card;

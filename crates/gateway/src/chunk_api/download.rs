@@ -26,7 +26,7 @@ use crate::request::{BaseUrl, Path, Query, count_against};
 const LISTED_BYTES: u64 = 512 << 20;
 /// A reconstruction takes at most 2 KiB of memory for each segment of 16 MiB.
 const FILE_BYTES_PER_ANSWER_BYTE: u64 = 8 << 10;
-/// Tells a load balancer that a front gateway would serve this fetch itself (`docs/steering.md`).
+/// Tells a load balancer that a front gateway would serve this fetch itself (`docs/operate/proxies.md`).
 const SHORT: &str = "short-";
 
 pub(super) async fn reconstruction_v1(

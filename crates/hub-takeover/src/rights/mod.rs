@@ -1,4 +1,4 @@
-//! What each legacy token may do, before and after a switch, and when that ends (`docs/legacy-rights.md`).
+//! What each legacy token may do, before and after a switch, and when that ends (`docs/migrate/tokens.md`).
 //!
 //! To *examine* a token is to ask the legacy hub whose it is, and what it may do under each owner.
 //! To *try* it is to probe its access to one repository. This folder learns rights in those ways;

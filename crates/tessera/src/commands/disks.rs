@@ -156,7 +156,7 @@ pub(super) fn summary(status: &Status) -> Vec<(&'static str, String)> {
     };
     let lost = match *places < tessera_disk::COPIES {
         true => {
-            "; TOO FEW to write. If over two are gone for good, see `--lost-cell` in docs/backup.md"
+            "; TOO FEW to write. If over two are gone for good, see `--lost-cell` in docs/operate/backup.md"
         }
         false => "",
     };
@@ -174,7 +174,7 @@ pub(super) fn summary(status: &Status) -> Vec<(&'static str, String)> {
     ];
     if *places < tessera_disk::COPIES {
         let fix = "too few of the logs' disks answer; if they are gone for good, see \"When over two \
-                   of the logs' disks are lost\" in docs/backup.md";
+                   of the logs' disks are lost\" in docs/operate/backup.md";
         lines.push(("HELD UP", fix.into()));
     }
     lines.extend(problem(status).map(|it| ("HELD UP", it.to_string())));

@@ -106,14 +106,14 @@ pub(crate) struct Network {
     /// [default: it needs none]
     // It hides the node's figures from others who reach the admin address; there is no gain to
     // measure. It is off because no label names a user or a repository. Set it if the figures
-    // themselves are secret. The journal has no entry: see docs/monitoring.md.
+    // themselves are secret. The journal has no entry: see docs/operate/monitoring.md.
     #[arg(long, env = "TESSERA_METRICS_TOKEN_FILE", value_name = "FILE")]
     pub(crate) metrics_token_file: Option<PathBuf>,
     /// How long to go on taking connections after SIGTERM, while /health/ready already fails
     // It lets a load balancer stop sending before connections are refused; that gain was not
     // measured. It is off because a node that has no balancer would only stop later. Behind one,
     // set it to the time that the balancer takes to notice. The journal has no entry: see
-    // docs/production.md.
+    // docs/operate/deploy.md.
     #[arg(long, env = "TESSERA_DRAIN_DELAY", value_name = "TIME", default_value = "0s")]
     #[arg(value_parser = parse_duration)]
     pub(crate) drain_delay: Duration,

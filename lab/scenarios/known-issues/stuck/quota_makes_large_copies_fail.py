@@ -1,4 +1,4 @@
-# Kind: stuck (honest work that now fails). Plain use. buckets.md admits that such a copy "goes through the gateway", and advises parts.
+# Kind: stuck (honest work that now fails). Plain use. docs/migrate/bucket.md admits that such a copy "goes through the gateway", and advises parts.
 # The account has a quota that is nowhere near (1 TB), and `migrate start --no-switch` has run. The application copies a checkpoint to another key of its repository, which the old
 # server did in under a second. Now the gateway uploads all its bytes, in silence, and boto3 gives up after its 60 s (here 100 MB at 1.5 MB/s; so 5 GB at 80 MB/s).
 # Promises: P10, P83. CONTROL=1 sets no quota. Cause: buckets/src/copy.rs `must_be_counted` is true of every key that has been imported or forwarded.

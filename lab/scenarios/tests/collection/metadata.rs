@@ -53,7 +53,7 @@ async fn a_check_follows_every_ref_to_its_oldest_commits_trees_and_roots() -> Re
     Ok(())
 }
 
-/// It ends by following "Damaged metadata" in `docs/runbooks.md`.
+/// It ends by following "Damaged metadata" in `docs/operate/runbooks.md`.
 #[tokio::test]
 async fn a_flipped_bit_in_the_key_of_a_root_gives_errors_and_a_restore_mends_it() -> Result<()> {
     let mut site = Site::start().await?;

@@ -16,7 +16,7 @@ async fn every_command_in_the_collection_guide_works() -> Result<()> {
     let (kept, _) = site.model_with("kept", &bytes).await?;
     site.model_with("deleted", &noise(2, MIB)).await?.0.delete().await?;
 
-    let guide = include_str!("../../../../docs/collection.md");
+    let guide = include_str!("../../../../docs/operate/reclaim.md");
     let commands: Vec<_> = guide.lines().filter_map(|line| line.strip_prefix("tessera ")).collect();
     assert!(commands.len() >= 8, "the guide's commands were not found");
     for command in commands {

@@ -1,4 +1,4 @@
-//! Follows `docs/own-disks.md` from four bare machines, with the commands that the page itself gives.
+//! Follows `docs/start/cluster.md` from four bare machines, with the commands that the page itself gives.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -8,7 +8,7 @@ use lab_cluster::{Launch, Process, binary, free_address};
 use lab_scenarios::eventually;
 use tempfile::TempDir;
 
-const GUIDE: &str = include_str!("../../../../docs/own-disks.md");
+const GUIDE: &str = include_str!("../../../../docs/start/cluster.md");
 const MACHINES: [&str; 4] = ["a", "b", "c", "d"];
 const PORTS: [u16; 5] = [2379, 2380, 7070, 8080, 8081];
 

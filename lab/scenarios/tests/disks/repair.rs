@@ -1,4 +1,4 @@
-//! What `docs/disks.md` says of adding, draining, replacing and repairing disks, on real servers.
+//! What `docs/operate/disks.md` says of adding, draining, replacing and repairing disks, on real servers.
 
 use std::ffi::OsString;
 use std::fs;

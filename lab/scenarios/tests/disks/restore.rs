@@ -1,4 +1,4 @@
-//! With the metadata lost, a backup and the disks restore the store, as `docs/backup.md` says.
+//! With the metadata lost, a backup and the disks restore the store, as `docs/operate/backup.md` says.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use tessera_runtime::Timestamp;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-const GUIDE: &str = include_str!("../../../../docs/backup.md");
+const GUIDE: &str = include_str!("../../../../docs/operate/backup.md");
 
 struct Site {
     cluster: Cluster,

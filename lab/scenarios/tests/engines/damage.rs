@@ -148,7 +148,7 @@ async fn scan(notebook: &Notebook) -> Result<usize, Error> {
     Ok(notebook.0.scan(&Key::<Note>::new(Partition(0)), None, 10).await?.len())
 }
 
-/// It ends by following `TesseraMetadataUnsound` in `docs/runbooks.md`.
+/// It ends by following `TesseraMetadataUnsound` in `docs/operate/runbooks.md`.
 #[tokio::test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 async fn a_damaged_member_hides_nothing_is_named_and_stops_collection_until_it_is_replaced()
@@ -444,7 +444,7 @@ async fn group_that_has_left_its_good_copy_behind() -> Result<(Cluster, TempDir,
     Ok((cluster, gates, good))
 }
 
-/// It ends by following "Members hold different records" in `docs/runbooks.md`.
+/// It ends by following "Members hold different records" in `docs/operate/runbooks.md`.
 #[tokio::test]
 #[cfg_attr(not(debug_assertions), ignore = "gates exist only in debug builds")]
 async fn the_last_good_copy_is_given_up_only_on_an_operators_word() -> Result<()> {
@@ -618,7 +618,7 @@ async fn group_whose_leader_has_passed_damage_on(spot: Spot) -> Result<(Cluster,
     Ok((cluster, places))
 }
 
-/// It ends by following "Members hold different records" in `docs/runbooks.md`.
+/// It ends by following "Members hold different records" in `docs/operate/runbooks.md`.
 #[tokio::test]
 #[cfg_attr(not(debug_assertions), ignore = "bugs can be planted only in debug builds")]
 async fn two_members_with_the_same_damage_do_not_outvote_the_good_copy() -> Result<()> {

@@ -102,7 +102,7 @@ async fn an_image_from_before_the_first_start_cannot_outvote_the_only_witness() 
     Ok(())
 }
 
-/// As `docs/production.md` says to upgrade and to defragment.
+/// As `docs/operate/deploy.md` says to upgrade and to defragment.
 #[tokio::test]
 async fn each_member_in_turn_is_stopped_defragmented_and_started_while_calls_go_on() -> Result<()> {
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;

@@ -28,7 +28,7 @@ async fn until_problem(notebook: &Notebook, words: &str) -> Result<()> {
     eventually(words, async || Ok(notebook.0.problems().await.concat().contains(words))).await
 }
 
-/// It ends by following `TesseraMetadataUnsound` in `docs/runbooks.md`.
+/// It ends by following `TesseraMetadataUnsound` in `docs/operate/runbooks.md`.
 #[tokio::test]
 async fn a_fourth_member_is_reported_and_keeps_new_nodes_out_until_it_is_removed() -> Result<()> {
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
@@ -114,7 +114,7 @@ async fn a_url_that_leads_to_a_restored_copy_is_reported_and_never_believed() ->
     Ok(())
 }
 
-/// It follows the table of events in `docs/production.md`.
+/// It follows the table of events in `docs/operate/deploy.md`.
 ///
 /// Runbook: TesseraMetadataFilling
 #[tokio::test]
@@ -162,14 +162,14 @@ async fn health_reports_a_group_at_its_quota_until_the_quota_is_raised() -> Resu
     until_health_says(&node, "healthy").await?;
     model.push(Protocol::WholeFile, "main", "weights.bin", vec![7; 1000]).await?;
 
-    // And `TesseraMetadataFailing` in `docs/runbooks.md`.
+    // And `TesseraMetadataFailing` in `docs/operate/runbooks.md`.
     futures::future::try_join_all(MEMBERS[1..].iter().map(|member| cluster.kill(member))).await?;
     until_health_says(&node, "8 of 8 partitions").await?;
     cluster.up().await?;
     until_health_says(&node, "healthy").await
 }
 
-/// It follows "A member does not answer" in `docs/runbooks.md`.
+/// It follows "A member does not answer" in `docs/operate/runbooks.md`.
 #[tokio::test]
 async fn a_dead_member_is_reported_until_it_is_back() -> Result<()> {
     let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;

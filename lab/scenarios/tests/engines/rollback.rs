@@ -1,5 +1,5 @@
 //! A whole etcd group that comes back from old disks. The tests follow `TesseraMetadataUnsound` in
-//! `docs/runbooks.md`.
+//! `docs/operate/runbooks.md`.
 
 use std::collections::BTreeMap;
 use std::fs;

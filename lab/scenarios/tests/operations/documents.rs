@@ -27,10 +27,13 @@ fn subcommands(help: &str) -> impl Iterator<Item = &str> {
 
 #[test]
 fn every_command_is_listed_and_has_examples() -> Result<()> {
-    let (help, page) = (tessera(&["--help"])?, read("docs/commands.md")?);
+    let (help, page) = (tessera(&["--help"])?, read("docs/reference/commands.md")?);
     assert!(subcommands(&help).any(|command| command == "serve"));
     for command in subcommands(&help) {
-        assert!(page.contains(&format!("`tessera {command}")), "add {command} to docs/commands.md");
+        assert!(
+            page.contains(&format!("`tessera {command}")),
+            "add {command} to docs/reference/commands.md"
+        );
         assert!(tessera(&[command, "--help"])?.contains("Examples:"), "{command} has no examples");
     }
     assert!(tessera(&["completions", "bash"])?.contains("--admin-listen"));
@@ -77,7 +80,7 @@ fn check_configuration(text: &str) -> Result<String> {
 
 #[test]
 fn the_example_configuration_is_accepted() -> Result<()> {
-    let page = read("docs/configuration.md")?;
+    let page = read("docs/reference/settings.md")?;
     let example = page.split("```").find_map(|block| block.strip_prefix("toml")).context("none")?;
     assert!(check_configuration(example)?.contains("48GiB"));
     Ok(())

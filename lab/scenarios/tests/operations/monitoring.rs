@@ -71,7 +71,7 @@ async fn the_metrics_token_opens_metrics_and_nothing_else() -> Result<()> {
 #[test]
 fn alerts_fire_when_they_should_and_each_has_a_runbook() -> Result<()> {
     promtool(&["test", "rules", "alerts.test.yml", "filling.test.yml"])?;
-    let (alerts, runbooks) = (read("monitoring/alerts.yml")?, read("docs/runbooks.md")?);
+    let (alerts, runbooks) = (read("monitoring/alerts.yml")?, read("docs/operate/runbooks.md")?);
     let names: Vec<_> =
         alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
     assert_eq!(
@@ -108,7 +108,8 @@ async fn every_metric_that_is_relied_on_is_exported_on_the_cluster() -> Result<(
     let description = cluster.describe();
     Client::new(&description.gateways[0]).get("/api/models").await?;
 
-    let texts = ["monitoring/alerts.yml", "monitoring/grafana.json", "docs/runbooks.md"].map(read);
+    let texts =
+        ["monitoring/alerts.yml", "monitoring/grafana.json", "docs/operate/runbooks.md"].map(read);
     let texts = texts.into_iter().collect::<Result<String>>()?;
     let mut missing = metrics_in(&texts);
     let outcome = eventually("all are exported, and the estate's by one node", async || {

@@ -28,7 +28,7 @@ fn find_marks(path: &Path, followed: &mut BTreeSet<String>) -> Result<()> {
 
 #[test]
 fn every_runbook_is_followed_by_a_test() -> Result<()> {
-    let page = read("docs/runbooks.md")?;
+    let page = read("docs/operate/runbooks.md")?;
     let written: BTreeSet<String> =
         page.lines().filter_map(|line| line.strip_prefix("## ")).map(Into::into).collect();
     let mut followed = BTreeSet::new();

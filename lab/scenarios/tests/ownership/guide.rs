@@ -1,4 +1,4 @@
-//! Follows each procedure of `docs/backup.md`, with the commands that the page itself gives.
+//! Follows each procedure of `docs/operate/backup.md`, with the commands that the page itself gives.
 
 use std::collections::VecDeque;
 
@@ -11,7 +11,7 @@ use tokio::process::Command;
 use crate::scheduled::{OFTEN, next_backup};
 use crate::{COLLECT, Site, ensure_file, model_at, overlapping_files, push, refused, succeed};
 
-const GUIDE: &str = include_str!("../../../../docs/backup.md");
+const GUIDE: &str = include_str!("../../../../docs/operate/backup.md");
 
 /// The commands under one heading that have not been run yet, and what their placeholders mean.
 struct Procedure {

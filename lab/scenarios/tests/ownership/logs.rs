@@ -80,7 +80,7 @@ async fn a_damaged_entry_stops_no_collection_and_a_restore_says_how_to_get_past_
     ensure!(damaged.iter().all(|(name, _)| is_there(name)), "an entry was removed unread");
     drop(node);
 
-    refused(new.run(&["restore", &backup]).await, "docs/backup.md")?;
+    refused(new.run(&["restore", &backup]).await, "docs/operate/backup.md")?;
     cell.edit(|all| all.extend(damaged.map(|(name, _)| (name.into(), "end\n".into()))));
     new.run(&["restore", &backup]).await?;
     ensure_file(&new.start().await?, "kept.bin", &kept).await

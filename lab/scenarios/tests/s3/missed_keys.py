@@ -260,7 +260,7 @@ def keys_that_were_hidden_directly_are_kept():
         inventory.write_text(text)
         assert words in failing("migrate", "verify", *listed)
     assert unseen() == ["hidden-keys"]
-    guide = Path(__file__).parents[4] / "docs/buckets.md"
+    guide = Path(__file__).parents[4] / "docs/migrate/bucket.md"
     (search,) = re.findall(r"^\(find gitea .*\)", guide.read_text(), re.MULTILINE)
     inventory.write_bytes(subprocess.check_output(search.replace("gitea", BUCKET), shell=True, cwd=os.readlink("drive")))
     for flags in (listed, ()):

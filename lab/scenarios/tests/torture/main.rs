@@ -1,4 +1,4 @@
-//! Short runs of `tessera-lab torture`. `docs/faults.md` has the long ones.
+//! Short runs of `tessera-lab torture`. `docs/design/testing.md` has the long ones.
 
 mod syncs;
 

@@ -1,4 +1,4 @@
-//! Checks a history against the promises of `docs/promises.md`.
+//! Checks a history against the promises of `docs/reference/promises.md`.
 //!
 //! Repositories promise nothing about each other, so each is checked alone. A write whose answer
 //! was lost may have taken effect at any time after it was sent, or never. For the deletion of a
@@ -26,7 +26,7 @@ use crate::history::{Answer, Call, History, Id, Operation, Survivals, Switch};
 /// The store's `--upload-timeout` in a run. An upload that lasts this long may be ended.
 pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The promises that a history can break, by their names in `docs/promises.md`.
+/// The promises that a history can break, by their names in `docs/reference/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Promise {
