@@ -125,3 +125,10 @@ The machines were given back then, to keep enough for 1,000. So `verify` did not
 | 256 | 88 | 37, in 4 min 20 s |
 
 From then on, the first report comes after 130 s, and each further main job takes 80 to 110. If the start grows with the machines, 1,000 need some 12 minutes for it, which is half of their visit.
+
+## The questions for 0.4
+
+One machine can show that [popular content](popular-content.md) spares its disks, but not with a hundred real links, hosts and etcd groups. So:
+
+3. Do 256 machines now deliver 54 Gb/s with no failed transfer? Do the promises hold there when 2% of the servers are destroyed, an etcd member loses its power and a zone is cut off, all under that load?
+4. If they do, what breaks on 1,000 at 250 Gb/s, and how fast is migration alone?

@@ -272,6 +272,7 @@ impl Job {
             protocol: if was_denied_xet { Protocol::WholeFile } else { program.protocol() },
             was_denied_xet,
             credential,
+            model: self.transfer.model,
             is_private: self.is_private,
             in_backlog: self.in_backlog,
             bytes,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use futures::future::join_all;
 use lab_cluster::Operator;
+use lab_data::format_bytes;
 use serde_json::Value;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
@@ -14,8 +15,9 @@ use super::causes::{self, Trips};
 use super::estate::Estate;
 use super::lateness::Phases;
 use super::record::{Operations, Record};
+use super::report::MIGRATED_BYTES;
 use super::users;
-use super::workload::Workload;
+use super::workload::{Workload, gigabits};
 use crate::metrics::Metrics;
 use crate::processes::{Processes, cached_bytes};
 
@@ -27,6 +29,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// Longer than a node leaves the examination of a token to another.
 const QUIET: Duration = Duration::from_millis(2500);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(3);
 const EXAMINATION_PATIENCE: Duration = Duration::from_secs(300);
 
 /// Shows the store its users' tokens, and migrates everything but the backlog as fast as it will go.
@@ -109,6 +112,41 @@ pub(crate) async fn operate(
     let errors = finished.err().into_iter().chain(status.err());
     record.notes.extend(errors.map(|error| format!("{error:#}")));
     Ok(record)
+}
+
+/// Migrates the whole estate with no limit and no clients, and says how fast that went.
+pub(crate) async fn migrate_alone(estate: &Estate, nodes: &[Operator]) -> Result<String> {
+    let http = &http(READ_TIMEOUT);
+    let copied = async || {
+        let each = join_all(nodes.iter().map(|node| Metrics::of_node(http, node))).await;
+        (Instant::now(), each.iter().flatten().map(|it| it.get(MIGRATED_BYTES)).sum::<f64>())
+    };
+    let mut samples = vec![copied().await];
+    let watch = async {
+        loop {
+            sleep(SAMPLE_INTERVAL).await;
+            samples.push(copied().await);
+        }
+    };
+    let began = Instant::now();
+    let work = async {
+        migrate(nodes, &["start", "--rate", "unlimited"], estate, None).await?;
+        migrate(nodes, &["wait"], estate, None).await
+    };
+    tokio::select! { done = work => done?, never = watch => never };
+    let (seconds, bytes) = (began.elapsed().as_secs_f64(), estate.bytes());
+    let rates = samples
+        .windows(2)
+        .map(|pair| gigabits(pair[1].1 - pair[0].1) / (pair[1].0 - pair[0].0).as_secs_f64());
+    Ok(format!(
+        "{} nodes migrated {} in {} repositories in {seconds:.1} s, which is {:.1} Gb/s from the \
+         order to the last switch. Gb/s in each {SAMPLE_INTERVAL:?} or so: {:.0?}",
+        nodes.len(),
+        format_bytes(bytes),
+        estate.models.len(),
+        gigabits(bytes as f64) / seconds,
+        Vec::from_iter(rates),
+    ))
 }
 
 /// Only watches the nodes from `start`, for a run in which nothing migrates.

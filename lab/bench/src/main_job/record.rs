@@ -38,6 +38,9 @@ pub(crate) struct Sample {
     /// Whether its client would have used Xet, and was not offered it.
     pub(crate) was_denied_xet: bool,
     pub(crate) credential: Credential,
+    /// The repository's place in the estate, whose first is the most popular.
+    #[serde(default)]
+    pub(crate) model: usize,
     pub(crate) is_private: bool,
     pub(crate) in_backlog: bool,
     pub(crate) bytes: u64,

@@ -209,6 +209,11 @@ impl Cluster {
         self.plan.options.environment = environment;
     }
 
+    /// Decides whether the gateways that are started from now on are workers too.
+    pub fn set_all_nodes_work(&mut self, all_nodes_work: bool) {
+        self.plan.options.all_nodes_work = all_nodes_work;
+    }
+
     /// Gives a stopped daemon an empty disk. The folder itself stays, as it may be a mount point.
     pub fn empty_disk(&self, name: &str) -> Result<()> {
         ensure!(self.family(name).is_empty(), "{name} is running");

@@ -50,6 +50,7 @@ impl Cluster {
         let file = self.run_file(&format!("{}.toml", daemon.name));
         std::fs::write(&file, self.configuration_of_node(number)?)?;
 
+        let worker = worker || self.plan.options.all_nodes_work;
         let roles = [gateway.then_some("gateway"), worker.then_some("worker")];
         let roles = roles.into_iter().flatten().collect::<Vec<_>>().join(",");
         let mut launch = self

@@ -114,6 +114,9 @@ pub struct Options {
     /// So many of the nodes, from the first on, are front gateways.
     #[serde(default)]
     pub fronts: usize,
+    /// Whether gateways are workers too.
+    #[serde(default)]
+    pub all_nodes_work: bool,
     /// A node has an S3 gateway beside it for so many of the cells, and uses other nodes' for the
     /// rest. Without a number, it has one for each cell.
     #[serde(default)]
@@ -144,6 +147,7 @@ impl Default for Options {
         Self {
             legacy: None,
             fronts: 0,
+            all_nodes_work: false,
             s3_gateways_per_node: None,
             s3_addresses: Vec::new(),
             spare_etcd_groups: 0,

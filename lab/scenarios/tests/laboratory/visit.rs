@@ -23,6 +23,7 @@ async fn a_visit_on_the_cluster_goes_on_after_a_gateway_and_a_load_machine_die()
         let mut command = laboratory()?;
         command.args("bench machine --seed 1 --seconds 4 --estate 300MB".split(' '));
         command.args("--run 0.3 --run 0.3,nginx --run 0.3,pulls,verify".split(' '));
+        command.args(["--run", "0.3,migration"]);
         command.args(["--machine", &format!("{network}.{number}"), "--layout"]).arg(&layout);
         command.arg("--dir").arg(folder.path().join(number.to_string()));
         command.arg("--reports").arg(&reports).stdout(Stdio::piped()).kill_on_drop(true);
@@ -33,7 +34,7 @@ async fn a_visit_on_the_cluster_goes_on_after_a_gateway_and_a_load_machine_die()
     let (gateway, load) = (2, 11);
     while let Some(line) = lines.next_line().await? {
         println!("{line}");
-        // nginx's run comes first, so this one is the last but one.
+        // nginx's run comes first, so this one is the last before the pulls.
         if line.starts_with("result 0") {
             machines.retain(|number, _| ![gateway, load].contains(number));
         }
@@ -50,5 +51,6 @@ async fn a_visit_on_the_cluster_goes_on_after_a_gateway_and_a_load_machine_die()
         ensure!((report["notes"][0] == absent) == (number == 2), "{}", report["notes"]);
     }
     ensure!(std::fs::read_to_string(reports.join("summary.txt"))?.contains("nginx"));
+    ensure!(std::fs::read_to_string(reports.join("migration.txt"))?.contains("nodes migrated"));
     Ok(())
 }

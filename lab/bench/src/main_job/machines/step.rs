@@ -44,8 +44,10 @@ pub(super) fn steps(runs: &[Run], load_seconds: u64) -> Vec<Step> {
     let mut runs = runs.iter().enumerate().peekable();
     while let Some((number, run)) = runs.next() {
         if run.kind == Kind::Main {
-            let differs =
-                |it: &Run| (&it.program, &it.environment) != (&run.program, &run.environment);
+            let differs = |it: &Run| {
+                (&it.program, &it.environment) != (&run.program, &run.environment)
+                    || it.kind == Kind::Migration
+            };
             add(number, previous.is_some_and(differs).then_some(Phase::StopNodes).as_slice());
             add(number, &[Phase::StartNodes, Phase::Prepare]);
             // Machines are paid for by the minute, so nginx runs while the tokens go stale.
