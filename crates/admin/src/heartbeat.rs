@@ -89,8 +89,7 @@ pub struct Node {
     pub has_disk_key: bool,
 }
 
-/// Reads a field that a heartbeat may end before. One of version 0.1 ends sooner still, so it is padded
-/// with zeros like any short record, and its level reads as 0 where the other releases' reads as 1.
+/// Reads a field that a heartbeat may end before.
 fn or_default<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
     field: D,
 ) -> Result<T, D::Error> {
@@ -296,8 +295,7 @@ impl Admin {
     async fn announce(&self) -> Result<()> {
         let (node, metadata, presence) =
             (self.this_node(), self.store.metadata(), &self.0.presence);
-        let (key, last) =
-            (heartbeat_key(metadata, &node.name).await?, presence.stored.lock().clone());
+        let (key, last) = (heartbeat_key(metadata, &node.name), presence.stored.lock().clone());
         let mut written = None;
         if let Some(last) = last.as_ref().filter(|last| last.key == key) {
             written = metadata.put_if(&key, Some(last.version), &node).await?.version();

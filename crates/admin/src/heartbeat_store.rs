@@ -1,14 +1,14 @@
 //! Where heartbeats are kept, and reading all of them.
 //!
 //! They are spread over the control partitions by name. A node whose own does not answer uses
-//! another meanwhile. At format level one they are all in the first, where older nodes look.
+//! another meanwhile.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tessera_jobs::{answering_partitions, control_partitions};
-use tessera_metadata::{FormatLevel, Key, Metadata, Partition, Versioned};
+use tessera_metadata::{Key, Metadata, Partition, Versioned};
 use tessera_runtime::ErrorKind;
 use tokio::time::timeout;
 
@@ -37,14 +37,10 @@ impl Heartbeats {
 }
 
 /// Where the node called `name` writes its heartbeats now.
-pub(crate) async fn heartbeat_key(metadata: &Metadata, name: &str) -> Result<Key<Node>> {
-    let mut partition = Partition(0);
-    if metadata.has_format(FormatLevel::TWO).await? {
-        let (home, answering) =
-            (choose(&control_partitions(metadata), name), answering_partitions(metadata));
-        partition = if answering.contains(&home) { home } else { choose(&answering, name) };
-    }
-    Ok(Key::new(partition).with(name))
+pub(crate) fn heartbeat_key(metadata: &Metadata, name: &str) -> Key<Node> {
+    let (home, answering) =
+        (choose(&control_partitions(metadata), name), answering_partitions(metadata));
+    Key::new(if answering.contains(&home) { home } else { choose(&answering, name) }).with(name)
 }
 
 fn choose(partitions: &[Partition], name: &str) -> Partition {
@@ -73,7 +69,7 @@ impl Admin {
 
     pub(crate) async fn heartbeat_of(&self, name: &str) -> Result<Option<Versioned<Node>>> {
         let metadata = self.store.metadata();
-        Ok(metadata.glance().get(&heartbeat_key(metadata, name).await?).await?)
+        Ok(metadata.glance().get(&heartbeat_key(metadata, name)).await?)
     }
 
     async fn survey_with<F>(&self, read: impl Fn(Partition) -> F) -> Result<Heartbeats>
@@ -81,10 +77,7 @@ impl Admin {
         F: Future<Output = tessera_metadata::Result<Vec<(Key<Node>, Versioned<Node>)>>>,
     {
         let metadata = self.store.metadata();
-        let partitions = match metadata.has_format(FormatLevel::TWO).await? {
-            true => answering_partitions(metadata),
-            false => vec![Partition(0)],
-        };
+        let partitions = answering_partitions(metadata);
         let pages = join_all(partitions.iter().map(|it| timeout(PATIENCE, read(*it)))).await;
         let (mut unread, mut latest) = (control_partitions(metadata), BTreeMap::<_, Node>::new());
         let mut failure = Error::new(ErrorKind::Retry, "the metadata store does not answer");

@@ -112,11 +112,9 @@ impl Admin {
     }
 
     /// Follows the list of nodes and the signal, until it is dropped.
-    pub async fn follow(self, signals: SignalReader, mut upgrade: Upgrade) {
-        let keep_list = async {
-            self.list_at_first_level(&mut upgrade).await;
-            tokio::join!(Ownership::new(&self).keep(), self.finish_upgrade(upgrade))
-        };
+    pub async fn follow(self, signals: SignalReader, upgrade: Upgrade) {
+        let keep_list =
+            async { tokio::join!(Ownership::new(&self).keep(), self.finish_upgrade(upgrade)) };
         tokio::join!(self.keep_polling(signals), keep_list, self.keep_probing_silent_groups());
     }
 
@@ -147,24 +145,7 @@ impl Admin {
         }
     }
 
-    /// Nodes of level 1 neither publish the list nor read it, and their heartbeats say when they have gone.
-    async fn list_at_first_level(&self, upgrade: &mut Upgrade) {
-        while !self.store.metadata().has_format(FormatLevel::TWO).await.unwrap_or(false) {
-            match self.nodes().await {
-                Ok(nodes) => {
-                    if let Err(error) = upgrade.observe(&nodes).await {
-                        tracing::warn!(%error, "the format level has not risen yet");
-                    }
-                    let members = Arc::new(Members::of(&nodes));
-                    self.0.following.adopt(Published { members, ..Published::default() });
-                }
-                Err(_) => upgrade.restart_wait(),
-            }
-            sleep(POLL + PAUSE_PER_NODE * self.members().all.len() as u32).await;
-        }
-    }
-
-    /// From level 2 a heartbeat may lie in any control partition, so all of them must answer.
+    /// A heartbeat may lie in any control partition, so all of them must answer.
     async fn finish_upgrade(&self, mut upgrade: Upgrade) {
         while !self.store.metadata().has_format(FormatLevel::NEWEST).await.unwrap_or(false) {
             match self.survey().await {

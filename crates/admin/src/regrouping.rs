@@ -20,7 +20,7 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(600);
 /// How often a worker looks at the lease while an order is unfinished.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// How often orders are read where there is no signal. None can be given at that format level.
+/// How often orders are read where there is no signal.
 const POLL: Duration = Duration::from_secs(30);
 
 /// The lease.

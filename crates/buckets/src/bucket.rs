@@ -10,7 +10,7 @@ use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName, RepositoryRecord};
 use tessera_hub::Error as HubError;
 use tessera_keyspace::{Custody, Selection};
-use tessera_metadata::{Effects, FormatLevel, Key, Version, Versioned};
+use tessera_metadata::{Effects, Key, Version, Versioned};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::RepositoryId;
 
@@ -73,7 +73,6 @@ impl Buckets {
         let (owner, metadata) = (requester.caller.name(), self.0.store.metadata());
         let repository_name = &RepositoryName::of_bucket(owner, name)?;
         admit(&requester.caller, Access::Write, repository_name)?;
-        metadata.require_format(FormatLevel::TWO).await?;
         loop {
             let seen = match hold(|| self.find(name)).await? {
                 (_, Some(bucket)) if bucket.owner == owner => return Err(Error::AlreadyYours),
@@ -94,7 +93,6 @@ impl Buckets {
     /// Returns whichever bucket then has the name.
     pub async fn attach(&self, name: &str, owner: &str, depth: u8) -> Result<Layout> {
         let metadata = self.0.store.metadata();
-        metadata.require_format(FormatLevel::TWO).await?;
         loop {
             let seen = match self.find(name).await? {
                 (_, Some(record)) => return self.layout_of(name, record),

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{FormatLevel, Record, Transaction};
+use tessera_metadata::{Record, Transaction};
 use tessera_runtime::Timestamp;
 use tessera_store::{RepositoryId, Retired};
 
@@ -57,7 +57,6 @@ impl Catalog {
         rule: Option<Retention>,
     ) -> Result<()> {
         rule.map(Retention::check).transpose()?;
-        self.metadata.require_format(FormatLevel::TWO).await?;
         let (id, key) = (repository.id, repository.id.key::<StandingRule>());
         for _ in 0..MAX_ATTEMPTS {
             let (seen, None) = self.metadata.get_together((&key, id.key::<Retired>())).await?

@@ -6,7 +6,7 @@
 //! collector removes before it clears anything. So the name has not been used since, and the copy is whole.
 
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Error as MetadataError, FormatLevel, Record, Transaction, Version};
+use tessera_metadata::{Error as MetadataError, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{CanBeUndeleted, RepositoryId, Retired};
 
@@ -49,19 +49,14 @@ impl Deleted {
 
 #[tessera_runtime::boxed]
 impl Catalog {
-    /// Makes a `deletion` leave the repository's records for the grace. A collector of format level one
-    /// would clear them all the same.
+    /// Makes a `deletion` leave the repository's records for the grace.
     pub(crate) async fn allow_undelete(
         &self,
         deletion: &mut Transaction,
         of: &Repository,
     ) -> Result<()> {
-        if of.authority.is_switched()
-            && self.metadata.has_format(FormatLevel::TWO).await?
-            && !self.has_keys(&of.name, of.id).await?
-        {
-            let is_tried = self.metadata.has_format(FormatLevel::FOUR).await?;
-            deletion.put(&of.id.key(), &CanBeUndeleted { is_tried });
+        if of.authority.is_switched() && !self.has_keys(&of.name, of.id).await? {
+            deletion.put(&of.id.key(), &CanBeUndeleted { is_tried: true });
         }
         Ok(())
     }

@@ -96,7 +96,7 @@ impl Run<'_> {
     {
         self.tracker.begin(step.phase());
         self.show_partitions_done(self.progress.lock().partitions_done(step));
-        if self.may_share(step).await {
+        if self.may_share() {
             self.step_in(self.own_partitions(), Some(self.time_to_share()), step, &work).await?;
             Box::pin(self.share(step, |stretch| self.step_in(stretch, None, step, &work))).await?;
         }

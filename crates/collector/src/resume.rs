@@ -15,7 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Hash;
 use tessera_formats::checksum;
-use tessera_metadata::{FormatLevel, Key, Partition, Record, Version, Versioned};
+use tessera_metadata::{Key, Partition, Record, Version, Versioned};
 use tessera_objects::{Cell, ObjectKey};
 use tessera_runtime::Timestamp;
 use tessera_store::{Garbage, RepositoryId};
@@ -67,14 +67,6 @@ impl Step {
             Self::TrashStrays => "finding stray objects",
             Self::PassHintsOn => "rewriting hints",
             Self::CheckSuspects => "checking damaged packs",
-        }
-    }
-
-    /// Below this level, some node would take an offer of this step for a damaged record.
-    pub(crate) fn shared_from(self) -> FormatLevel {
-        match self {
-            Self::PassHintsOn | Self::CheckSuspects => FormatLevel::THREE,
-            _ => FormatLevel::TWO,
         }
     }
 }

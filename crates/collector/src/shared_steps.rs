@@ -200,13 +200,10 @@ impl Run<'_> {
 /// The run's side.
 #[tessera_runtime::boxed]
 impl Run<'_> {
-    /// Whether other workers could take a part of this step.
-    pub(crate) async fn may_share(&self, step: Step) -> bool {
+    /// Whether other workers could take a part of a step.
+    pub(crate) fn may_share(&self) -> bool {
         let has_others = self.collector.scrub_load.workers.load(Ordering::Relaxed) > 1;
-        has_others
-            && self.stretch.is_none()
-            && !self.options.dry_run
-            && self.metadata().has_format(step.shared_from()).await.unwrap_or(false)
+        has_others && self.stretch.is_none() && !self.options.dry_run
     }
 
     /// Finishes a step with whoever helps. `work` does it in one stretch, and leaves out what is finished.

@@ -46,7 +46,7 @@ impl Run<'_> {
         self.tracker.count("objects", 0, None);
         // To begin again costs much, so the listing gets the longest time alone.
         let until = Instant::now() + self.settings.mark_alone_for;
-        let until = self.may_share(Step::TrashStrays).await.then_some(until);
+        let until = self.may_share().then_some(until);
         for cell in self.store.objects().cells() {
             if self.in_cell(cell, || self.trash_strays(cell, until)).await? == Some(false) {
                 return self.trash_strays_by_folder().await;

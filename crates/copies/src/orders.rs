@@ -44,8 +44,6 @@ pub enum Order {
 impl Copies {
     /// Changes the layout. Any copying that this calls for goes on afterwards.
     pub async fn obey(&self, order: Order) -> Result<()> {
-        // This is what keeps a collector that knows no second copy from ever meeting one.
-        self.metadata().require_format(FormatLevel::TWO).await?;
         match order {
             Order::Add { settings, weight } => self.add(*settings, weight).await,
             Order::Weight { cell, weight } => {

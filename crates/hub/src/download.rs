@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, EncryptedText, EncryptedToken, TokenId};
 use tessera_catalog::{BlobId, CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_metadata::FormatLevel;
 use tessera_runtime::{Holder, Meter, Timestamp};
 use tessera_store::{FileId, RepositoryId};
 
@@ -197,7 +196,7 @@ impl Hub {
             spare_token: EncryptedText::default(),
             expires: None,
         };
-        let ticket = if self.gives_stable_url(&repository, caller).await {
+        let ticket = if self.gives_stable_url(&repository, caller) {
             let ticket = ContentTicket { while_public: Some(repository.name.clone()), ..ticket };
             self.signer.sign(PURPOSE, &ticket, Timestamp(u64::MAX))
         } else {
@@ -207,12 +206,11 @@ impl Hub {
     }
 
     /// A stable URL cannot say whose share of a gateway it takes, so an account gets one only where a cache
-    /// may keep it. An older gateway would not look at the repository when it is used.
-    async fn gives_stable_url(&self, repository: &Repository, caller: &Caller) -> bool {
+    /// may keep it.
+    fn gives_stable_url(&self, repository: &Repository, caller: &Caller) -> bool {
         !(repository.private || repository.gated)
             && (caller.is_anonymous() && caller.spare_token().is_none()
                 || !self.settings.public_cache_time.is_zero())
-            && self.store.metadata().has_format(FormatLevel::TWO).await.unwrap_or(false)
     }
 
     /// For each object that the repository has, its size and a signed [`ContentTicket`]. The sizes

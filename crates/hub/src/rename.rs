@@ -10,7 +10,6 @@ use std::time::Duration;
 use futures::FutureExt;
 use tessera_accounts::Caller;
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
-use tessera_metadata::FormatLevel;
 use tessera_runtime::fault;
 use tessera_store::FileEvent;
 
@@ -32,7 +31,6 @@ impl Hub {
         from: &RepositoryName,
         to: &RepositoryName,
     ) -> Result<()> {
-        self.store.metadata().require_format(FormatLevel::TWO).await.map_err(CatalogError::from)?;
         let opened = self.admit_rename(caller, from, to).await?;
         if let Some(records) = &self.takeover_records {
             hold(|| records.note_rename(&opened)).await?;

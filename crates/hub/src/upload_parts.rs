@@ -61,9 +61,7 @@ impl Hub {
         }
         let grown = (longest / MOST_PARTS_OF_A_FILE).max(all / MOST_PARTS_OF_A_BATCH);
         let is_long = least > 0 && longest > least;
-        // Until that level, a part may reach a gateway that takes none.
-        (is_long && self.store.metadata().has_format(FormatLevel::TWO).await.unwrap_or(false))
-            .then(|| if grown > least { grown.next_multiple_of(1 << 20) } else { least })
+        is_long.then(|| if grown > least { grown.next_multiple_of(1 << 20) } else { least })
     }
 
     async fn upstream_part_bytes(&self, own: u64) -> Option<u64> {

@@ -4,8 +4,6 @@
 //! transaction, and then its copies in a few other groups. A node reads one copy a second, each in
 //! turn, and reads its orders again when it finds a new one. So it hears of a change within a
 //! second, or within four if the writer stopped before it had made the copies.
-//!
-//! Nodes of format level one raise no signal, so until the level has risen all nodes poll.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{
-    FormatLevel, Key, Metadata, Outcome, Partition, Record, Result, Transaction, Version, Versioned,
+    Key, Metadata, Outcome, Partition, Record, Result, Transaction, Version, Versioned,
 };
 use tessera_runtime::random;
 use tokio::sync::watch;
@@ -60,9 +58,6 @@ pub struct Signal(Option<watch::Receiver<bool>>);
 impl Signal {
     /// Commits a transaction of the first partition, and has every node read its orders again.
     pub async fn commit(metadata: &Metadata, mut transaction: Transaction) -> Result<Outcome> {
-        if !metadata.has_format(FormatLevel::TWO).await? {
-            return metadata.commit(transaction).await;
-        }
         transaction.put(&Key::new(Partition(0)), &Raised { copy_of: None });
         let outcome = metadata.commit(transaction).await?;
         if let Outcome::Committed(version) = outcome {
@@ -78,9 +73,9 @@ impl Signal {
     /// Returns when orders may have changed since it last returned. Where the signal cannot be
     /// relied on, that is after `poll`.
     pub async fn wait(&mut self, poll: Duration) {
-        let is_raised_by_all = self.0.as_ref().is_some_and(|heard| *heard.borrow());
+        let is_followed = self.0.as_ref().is_some_and(|heard| *heard.borrow());
         let longest = || LONGEST_WAIT.mul_f64(0.5 + random::<f64>() / 2.0);
-        let patience = if is_raised_by_all { poll.max(longest()) } else { poll };
+        let patience = if is_followed { poll.max(longest()) } else { poll };
         let _poll_is_due = timeout(patience, self.raised()).await;
     }
 
@@ -98,7 +93,7 @@ impl Signal {
 /// Reads the signal for all the tasks of one node.
 pub struct SignalReader {
     metadata: Metadata,
-    /// It says whether all nodes raise the signal, and is sent again for each change of orders.
+    /// It says whether the signal is being read, and is sent again for each change of orders.
     heard: watch::Sender<bool>,
     last_seen: BTreeMap<Partition, Version>,
     turn: usize,
@@ -118,7 +113,7 @@ impl SignalReader {
 
     /// Glances at the next copy, and in the same call at the `R` that lies beside it. Call it each second.
     pub async fn read_with<R: Record>(&mut self) -> Result<(Partition, Option<Versioned<R>>)> {
-        if !*self.heard.borrow() && self.metadata.has_format(FormatLevel::TWO).await? {
+        if !*self.heard.borrow() {
             self.heard.send_replace(true);
         }
         let partitions = answering_partitions(&self.metadata);

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use tessera_metadata::{FormatLevel, Transaction};
+use tessera_metadata::Transaction;
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{PinnedFile, Purges, Recount};
 
@@ -183,13 +183,10 @@ impl Keyspace {
             transaction.require(&self.custody_key(), Some(custody.version));
         }
         let last = LastWrite::now(self.repository, epoch);
-        let remembers = self.metadata().has_format(FormatLevel::FOUR).await?;
         if let Author::Committer(title) = author {
             transaction.put(&self.repository.key(), &OpenEpoch::after(epoch));
-            if remembers {
-                let step = CommitStep::new(last, changes);
-                transaction.put(&CommitStep::key(self.repository, title, last), &step);
-            }
+            let step = CommitStep::new(last, changes);
+            transaction.put(&CommitStep::key(self.repository, title, last), &step);
         }
         for (change, seen) in changes.iter().zip(seen) {
             let Some(provenance) = author.judge(change, &seen, custody)? else { continue };
@@ -201,7 +198,6 @@ impl Keyspace {
                 .object()
                 .filter(|old| change.put.is_some_and(|new| new.0.sha256 == old.sha256));
             if let Some(old) = seen.object().filter(|_| same.is_none())
-                && remembers
                 && Former::is_kept_for(change.key)
             {
                 let former = Former::new(old, last, change.put.is_none());
@@ -225,7 +221,7 @@ impl Keyspace {
                     transaction.put(&place, &DeletedAt(Timestamp::now()));
                 }
                 let was_shown = seen.named.is_some_and(|old| old.epochs.created < epoch);
-                if was_shown && !seen.is_copy && remembers {
+                if was_shown && !seen.is_copy {
                     transaction.put(&Deletion::key(self.repository, change.key), &Deletion(last));
                 }
                 continue;

@@ -5,6 +5,7 @@
 //! never falls, so a write that depends on one needs no condition.
 //!
 //! To add a format, add a level, and ask for it before writing the format. Read every format for ever.
+//! Delete that question once [`FormatLevel::OLDEST_SERVED`] has reached the level.
 
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
@@ -66,6 +67,10 @@ impl FormatLevel {
     /// - the cell on the store's own disks, with its tables and the names that carry a volume
     /// - the mark of a switched repository that awaits the trials of tokens, and the jobs that make those
     pub const FIVE: Self = Self(5);
+
+    /// The level of the oldest release that this one can run beside. Below it, a store is only opened,
+    /// backed up, restored or raised.
+    pub const OLDEST_SERVED: Self = Self::FOUR;
 
     /// The highest level that this release knows.
     pub const NEWEST: Self = Self::FIVE;

@@ -7,13 +7,13 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{FormatLevel, Key, Metadata, Record, Transaction};
+use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tokio::sync::Mutex;
 
 use crate::{Control, Goal, Goals, HOME, Result, Selection};
 
-/// The most accounts and repositories that the stored [`Control`] names, from format level 2 on.
+/// The most accounts and repositories that the stored [`Control`] names.
 const MOST_NAMES_POLLED: usize = 32;
 /// A longer order is not stored a second time, since one transaction must hold both records.
 const MOST_NAMES_IN_LAST_ORDER: usize = 4096;
@@ -88,10 +88,7 @@ impl GoalRecords {
     ) -> Result<()> {
         Arc::make_mut(&mut control.goals).set(selection, goal);
         let from = control.goals_revision;
-        if from.is_none()
-            && (control.goals.name_count() <= MOST_NAMES_POLLED
-                || !self.metadata.has_format(FormatLevel::TWO).await?)
-        {
+        if from.is_none() && control.goals.name_count() <= MOST_NAMES_POLLED {
             return Ok(());
         }
         let to = Timestamp::now().max(Timestamp(from.map_or(0, |from| from.0 + 1)));
@@ -117,7 +114,6 @@ mod tests {
     use std::ops::Range;
 
     use tessera_catalog::RepositoryName;
-    use tessera_metadata::SqliteEngine;
 
     use super::*;
     use crate::Orders;
@@ -139,9 +135,7 @@ mod tests {
     #[tokio::test]
     async fn thousands_of_names_leave_the_polled_record_and_every_node_follows_them() {
         let (convert, switch) = (Some(Goal::Convert), Some(Goal::Switch));
-        let folder = tempfile::tempdir().unwrap();
-        let engine = SqliteEngine::open(folder.path().join("metadata")).unwrap();
-        let metadata = Metadata::new(Arc::new(engine), 1);
+        let metadata = Metadata::in_memory(1);
         let [writer, prompt, slow] =
             [(); 3].map(|()| Orders::new(metadata.clone(), Arc::default()));
         let polled_names = async || {
@@ -149,9 +143,6 @@ mod tests {
             stored.value.goals.name_count()
         };
         order(&writer, 0..4000, Goal::Switch).await;
-        assert_eq!(polled_names().await, 4000, "an older release must find them there");
-
-        metadata.raise_format_level().await.unwrap();
         order(&writer, 0..1, Goal::Convert).await;
         writer.set_paused(true).await.unwrap();
         assert_eq!(polled_names().await, 0);

@@ -161,14 +161,6 @@ impl CellBucket {
         Ok(())
     }
 
-    /// Keeps version 0.1 from starting on this bucket, and no later release. It repeats the claim of
-    /// `epoch` with other padding, which sorts after the usual one. Only that version compares the texts.
-    pub async fn bar_first_release(&self, epoch: u64) -> Result<()> {
-        let digits = if epoch == 0 { 21 } else { 1 };
-        let name = format!("{}generation-{epoch:0digits$}", self.prefix());
-        self.bucket.put(&name, Payload::new()).await
-    }
-
     /// Fails unless the bucket takes a new object that is not empty. A quota may let others through.
     pub async fn prove_room(&self) -> Result<()> {
         let name = format!("{ROOM}{:016x}", random::<u64>());

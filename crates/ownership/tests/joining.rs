@@ -123,17 +123,15 @@ async fn a_store_of_version_0_1_keeps_its_bucket_and_refuses_an_empty_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn version_0_1_can_be_barred_at_any_epoch_and_nobody_else_is() {
+async fn the_claim_by_which_earlier_releases_barred_version_0_1_bars_nobody_else() {
     let (site, cell) = (Site::default(), bucket());
     for _ in 0..2 {
         let objects = site.join(&[&cell]).await.unwrap();
         let Owner { store, epoch } = objects.owner();
-        // That version refuses a bucket with a claim that sorts after this one.
-        let theirs = format!("owner/{store:032x}-cell-0-generation-{epoch:020}");
-        let is_barred = || cell.list("owner/").any(async |claim| claim.unwrap().0 > theirs);
-        assert!(!is_barred().await);
-        objects.cell_bucket(Cell(0)).unwrap().bar_first_release(epoch).await.unwrap();
-        assert!(is_barred().await);
+        // It repeats the claim with other padding, which sorts after the usual one.
+        let digits = if epoch == 0 { 21 } else { 1 };
+        let bar = format!("owner/{store:032x}-cell-0-generation-{epoch:0digits$}");
+        cell.put(&bar, Default::default()).await.unwrap();
         site.join(&[&cell]).await.unwrap();
         site.take_over(&[&cell]).await.unwrap();
     }

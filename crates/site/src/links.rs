@@ -63,11 +63,7 @@ impl Site {
 
     /// An older gateway could not follow a link to an upload.
     pub(crate) async fn ties_uploads(&self) -> Result<bool> {
-        self.has_format(FormatLevel::FIVE).await
-    }
-
-    async fn has_format(&self, level: FormatLevel) -> Result<bool> {
-        let has_it = self.hub.store().metadata().has_format(level).await;
+        let has_it = self.hub.store().metadata().has_format(FormatLevel::FIVE).await;
         has_it.map_err(|error| failed(CatalogError::from(error)))
     }
 }
@@ -100,10 +96,6 @@ impl Visit {
     ) -> Result<PassedReply> {
         let name = of.map(|it| it.name.to_string()).or(self.route.spaces.first().cloned());
         let Some(name) = name.filter(|_| !self.route.is_git()) else { return Ok(reply) };
-        // An older gateway could not follow a link.
-        if !self.site.has_format(FormatLevel::FOUR).await? {
-            return Ok(reply);
-        }
         let tie = |url: &str, purpose| {
             let (signer, own) = (self.site.hub.signer(), self.site.legacy.address());
             let target = url.strip_prefix(&self.base).or(url.strip_prefix(own)).unwrap_or(url);

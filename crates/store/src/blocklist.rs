@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{FormatLevel, Key, Metadata, Partition, Record, Transaction};
+use tessera_metadata::{Key, Metadata, Partition, Record, Transaction};
 use tessera_runtime::Timestamp;
 
 use crate::Result;
@@ -54,7 +54,6 @@ impl Blocklist<'_> {
     /// Blocks a file for a reason, or with none unblocks it. A partition that fails keeps no other from
     /// being changed, and the call must then be repeated.
     pub async fn set(&self, sha256: Sha256, reason: Option<String>) -> Result<()> {
-        self.0.require_format(FormatLevel::TWO).await?;
         let entry = reason.map(|reason| Blocked { sha256, at: Timestamp::now(), reason });
         let changes = stream::iter(self.0.partitions())
             .map(|partition| self.set_in(partition, &sha256, entry.as_ref()));

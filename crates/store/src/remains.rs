@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use futures::{TryFutureExt, TryStreamExt};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{FormatLevel, Key, MAX_OPERATIONS, Record, Transaction, Version, Versioned};
+use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version, Versioned};
 use tessera_runtime::{ErrorKind, Timestamp, fault};
 
 use crate::manifest::Draft;
@@ -67,11 +67,6 @@ fn is_full(batch: &Transaction) -> bool {
 impl Store {
     /// Keeps the roots of files that are about to be purged, unless the metadata store is full.
     pub async fn keep_remains(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
-        // An older collector would never drop them, and they can hold a secret's bytes.
-        let is_upgraded = || self.metadata().has_format(FormatLevel::TWO).err_into::<Error>();
-        if !self.patiently(is_upgraded).await? {
-            return Ok(());
-        }
         for files in files.chunks(MAX_OPERATIONS) {
             let roots = files.iter().zip(self.patiently(|| self.roots(repository, files)).await?);
             let (store, purged_at) = (self.clone(), Some(Timestamp::now()));

@@ -8,7 +8,6 @@ use axum::response::{IntoResponse, Response};
 use serde_json::json;
 use tessera_formats::Frame;
 use tessera_hub::{Access, IssuedPass, Pass};
-use tessera_metadata::FormatLevel;
 
 use crate::Shared;
 use crate::error::{Error, Result};
@@ -37,10 +36,7 @@ pub(super) async fn to_write(
     Target { name, revision, .. }: Target,
 ) -> Result<Response> {
     let issued = gateway.hub.issue_pass(&caller, (&name, &revision), Access::Write).await?;
-    // Until that level, a pack may reach a gateway that knows no frames.
-    let takes_frames = gateway.hub.store().metadata().has_format(FormatLevel::TWO).await;
-    let accepted = takes_frames.unwrap_or(false).then_some([("accept-post", Frame::MEDIA_TYPE)]);
-    Ok((accepted, reply(issued, &base)).into_response())
+    Ok(([("accept-post", Frame::MEDIA_TYPE)], reply(issued, &base)).into_response())
 }
 
 fn reply(IssuedPass { pass, expires, memory }: IssuedPass, base: &BaseUrl) -> Response {

@@ -33,7 +33,7 @@ impl Origin {
             turn = self.turn_to_store();
         }
         let owner = async {
-            match may_store && claims.are_used(self.size).await? {
+            match may_store && claims.are_used(self.size) {
                 true => claims.owner(turn.is_some(), |root: &Root| root.size == self.size).await,
                 false => Ok(Owner::Nobody),
             }

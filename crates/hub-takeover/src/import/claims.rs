@@ -13,7 +13,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_catalog::RepositoryName;
-use tessera_metadata::{FormatLevel, Key, Record, Transaction, Version};
+use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_reading::{Answer, Ask, Stop, wire};
 use tessera_store::{FileId, RepositoryId, Root};
 use tokio::time::timeout;
@@ -89,14 +89,13 @@ pub(crate) struct Claims<'a> {
 #[tessera_runtime::boxed]
 impl Claims<'_> {
     /// Whether a file of this size is claimed by whoever imports it.
-    pub(crate) async fn are_used(&self, size: u64) -> Result<bool> {
+    pub(crate) fn are_used(&self, size: u64) -> bool {
         let copier = self.copier;
         let has_company = copier
             .other_nodes
             .get()
             .is_some_and(|others| others.has_other_roles() || copier.queue.worker_count() > 1);
-        let is_worth_it = has_company && size > CLAIMED_BYTES;
-        Ok(is_worth_it && copier.metadata.has_format(FormatLevel::TWO).await?)
+        has_company && size > CLAIMED_BYTES
     }
 
     /// Finds the owner. If there is none and it `takes`, this node becomes that, unless the file has a

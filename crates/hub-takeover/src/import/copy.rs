@@ -166,7 +166,7 @@ impl RepositoryImporter {
             if size <= SMALL_BYTES && !has_waited {
                 return Ok(Some((reserved, false)));
             }
-            match claims.owner(claims.are_used(size).await?, counts).await? {
+            match claims.owner(claims.are_used(size), counts).await? {
                 Owner::Store => return Ok(None),
                 Owner::Us => return Ok(Some((reserved, true))),
                 Owner::Nobody => return Ok(Some((reserved, false))),

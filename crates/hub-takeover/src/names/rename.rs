@@ -15,7 +15,7 @@ use tessera_catalog::{
     Acknowledged, CarriedChange, Catalog, Commit, CommitId, ForwardedCommit, PlannedMarker,
     RefChange, RefName, Repository, RepositoryName,
 };
-use tessera_metadata::{FormatLevel, MAX_OPERATIONS, Metadata, Transaction, Versioned};
+use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction, Versioned};
 use tessera_migration::is_legacy;
 use tessera_store::{RepositoryId, Store};
 
@@ -99,9 +99,6 @@ impl NameRecords {
 
     /// Without them, a ref would seem to have gone backwards (`refs/listing_check.rs`).
     async fn inherit_ref_changes(&self, old: RepositoryId, successor: RepositoryId) -> Result<()> {
-        if !self.metadata.has_format(FormatLevel::FOUR).await? {
-            return Ok(());
-        }
         for batch in
             Vec::from_iter(known_changes(&self.metadata, old).await?).chunks(MAX_OPERATIONS)
         {

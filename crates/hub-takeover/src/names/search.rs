@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_legacy as legacy;
-use tessera_metadata::{FormatLevel, Transaction, Versioned};
+use tessera_metadata::{Transaction, Versioned};
 use tessera_migration::is_legacy;
 use tokio::time::{Instant, timeout};
 
@@ -39,7 +39,6 @@ impl NameRecords {
                 || theirs.is_some_and(|it| it.id == copy.legacy_id())
                 || searched.is_some_and(|at| at.elapsed() < BETWEEN_SEARCHES)
                 || self.cause(copy).await? != Cause::Unexplained
-                || !self.metadata.has_format(FormatLevel::FOUR).await?
             {
                 continue;
             }

@@ -12,7 +12,7 @@ mod writes;
 use std::sync::Arc;
 
 use tessera_catalog::{Catalog, Repository, RepositoryName};
-use tessera_metadata::{FormatLevel, Metadata};
+use tessera_metadata::Metadata;
 use tessera_migration::{Orders, Seals, is_legacy};
 use tessera_store::Store;
 
@@ -55,10 +55,9 @@ pub struct ProxyRules {
 #[tessera_runtime::boxed]
 impl ProxyRules {
     /// Whether anything may be passed on. Once `verify` has released the hub, nothing would notice a
-    /// write to it. And an older worker would switch a repository without asking who uses git.
+    /// write to it.
     pub async fn is_open(&self) -> Result<bool> {
-        Ok(self.metadata.has_format(FormatLevel::TWO).await?
-            && !self.orders.recent().await?.hub_is_released())
+        Ok(!self.orders.recent().await?.hub_is_released())
     }
 
     /// The record of what the legacy hub would serve for this name, which may be an old one. If that

@@ -23,7 +23,7 @@ use tessera_catalog::{
     RefsWritten, Repository, RepositoryName, RepositoryRecord, TreeId,
 };
 use tessera_chunking::Sha256;
-use tessera_metadata::{FormatLevel, Key, Record, Versioned};
+use tessera_metadata::{Key, Record, Versioned};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{RepositoryId, Store};
 
@@ -92,7 +92,6 @@ impl Recoverer {
         accept_loss: bool,
         hub_is_gone: bool,
     ) -> Result<Salvaged> {
-        self.metadata.require_format(FormatLevel::TWO).await?;
         if let Some(named) = self.half_salvaged(name).await? {
             let id = named.id;
             self.catalog.set_grants(&named, grants).await?;

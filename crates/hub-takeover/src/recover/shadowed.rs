@@ -15,7 +15,7 @@ use tessera_catalog::{
     RepositoryRecord, TreeId,
 };
 use tessera_legacy as legacy;
-use tessera_metadata::{FormatLevel, Key, Record, Transaction};
+use tessera_metadata::{Key, Record, Transaction};
 use tessera_migration::is_switched;
 use tessera_store::{RepositoryId, Retired};
 
@@ -60,7 +60,6 @@ pub(crate) fn shadowed(name: &RepositoryName, legacy_id: &str) -> Obstacle {
 impl Recoverer {
     /// The legacy hub's repository of this name. Fails unless it is shadowed, and can be recovered.
     pub(crate) async fn find_shadowed(&self, name: &RepositoryName) -> Result<legacy::Repository> {
-        self.metadata.require_format(FormatLevel::TWO).await?;
         let refuse = || Error::NotShadowed(name.clone());
         if !is_switched(&self.catalog.lookup(name).await?) {
             return Err(refuse());

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tessera_catalog::{CommitId, PlannedMarker, RefName, Repository};
 use tessera_legacy::{self as legacy, Credential, Write, new_marker};
-use tessera_metadata::{FormatLevel, Transaction};
+use tessera_metadata::Transaction;
 use tessera_store::{RepositoryId, Store};
 use tokio::time::{Instant, sleep};
 
@@ -37,13 +37,10 @@ pub(crate) struct Marking {
 
 /// Has the switch prove that its listing is newer than this call.
 pub(crate) async fn plan_marker(store: &Store, repository: RepositoryId) -> Result<()> {
-    // An older node would show the marker, and import it.
-    if store.metadata().has_format(FormatLevel::FOUR).await? {
-        let mut transaction = Transaction::new(repository.partition());
-        store.require_alive(&mut transaction, repository);
-        transaction.put(&repository.key(), &PlannedMarker(new_marker(), 0));
-        let _deleted_if_it_conflicts = store.metadata().commit(transaction).await?;
-    }
+    let mut transaction = Transaction::new(repository.partition());
+    store.require_alive(&mut transaction, repository);
+    transaction.put(&repository.key(), &PlannedMarker(new_marker(), 0));
+    let _deleted_if_it_conflicts = store.metadata().commit(transaction).await?;
     Ok(())
 }
 

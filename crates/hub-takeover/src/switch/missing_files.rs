@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{MissingFile, RepositoryName};
 use tessera_chunking::{Sha256, Sha256Hasher};
 use tessera_legacy::Object;
-use tessera_metadata::{FormatLevel, MAX_OPERATIONS, Transaction};
+use tessera_metadata::{MAX_OPERATIONS, Transaction};
 use tessera_store::{DeclaredFile, Origin, RepositoryId, Root, WriteOptions};
 
 use crate::import::RepositoryImporter;
@@ -34,7 +34,6 @@ impl<'a> MissingFiles<'a> {
     /// Gives up the uncopied files that these problems name. Returns whether there were any.
     pub(crate) async fn give_up(&self, mut problems: Vec<String>) -> Result<bool> {
         let Self { importer, repository } = *self;
-        importer.metadata.require_format(FormatLevel::TWO).await?;
         // The others may be a passing outage, so they are meant only if nothing else can be.
         let is_missing = |problem: &String| problem.starts_with(Reason::MissingFile.name());
         if problems.iter().any(is_missing) {

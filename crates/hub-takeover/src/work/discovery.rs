@@ -41,7 +41,7 @@ impl Migration {
                 // Some may have fallen between two pages, if the listing moved meanwhile.
                 let others = others_than(&self.lookups, &registered).await?;
                 is_empty = registered.is_empty() && others.is_empty();
-                self.register_all(&others, &mut Ramp::new(self.queue.wanted_boards())).await?;
+                self.register_all(&others, &mut Ramp::new(self.queue.boards())).await?;
                 registered.extend(others.into_iter().map(|theirs| theirs.name));
                 self.register_unlisted(&registered).await?;
                 // This only lets `verify` doubt a later denial, so it must not hold up the listing.
@@ -77,7 +77,7 @@ impl Migration {
         mut kind: Kind,
         mut cursor: Option<Cursor>,
     ) -> Result<BTreeSet<RepositoryName>> {
-        let (mut registered, mut ramp) = (BTreeSet::new(), Ramp::new(self.queue.wanted_boards()));
+        let (mut registered, mut ramp) = (BTreeSet::new(), Ramp::new(self.queue.boards()));
         loop {
             let page = self.legacy.repositories(kind, None, cursor).await?;
             fault::gate("worker-before-enrolling").await;

@@ -17,9 +17,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{
-    FormatLevel, Key, MAX_OPERATIONS, Partition, Record, Result, Transaction, Versioned,
-};
+use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Result, Transaction, Versioned};
 use tessera_runtime::{Timestamp, random};
 use tokio::time::sleep;
 
@@ -90,8 +88,8 @@ impl<T: Task> Queue<T> {
         self.workers.load(Ordering::Relaxed)
     }
 
-    /// How many boards this many workers need.
-    pub fn wanted_boards(&self) -> u16 {
+    /// How many boards this many workers use. Board `n` lies in partition `n`.
+    pub fn boards(&self) -> u16 {
         let wanted = self.worker_count().div_ceil(WORKERS_PER_BOARD).next_power_of_two();
         wanted.min(self.most_boards().into()) as u16
     }
@@ -100,14 +98,8 @@ impl<T: Task> Queue<T> {
         MOST_BOARDS.min(self.metadata.partitions().len() as u16)
     }
 
-    /// How many are in use. Board `n` lies in partition `n`.
-    pub(super) async fn boards(&self) -> Result<u16> {
-        let wanted = self.wanted_boards();
-        Ok(if wanted > 1 && self.metadata.has_format(FormatLevel::TWO).await? { wanted } else { 1 })
-    }
-
     fn workers_per_board(&self) -> u32 {
-        self.worker_count().div_ceil(self.wanted_boards().into())
+        self.worker_count().div_ceil(self.boards().into())
     }
 
     /// How long it takes for each board to have been read once for each of its workers.
@@ -143,7 +135,7 @@ impl<T: Task> Queue<T> {
 
     /// Puts notices on their boards.
     pub async fn post(&self, notices: &[Notice<T>]) -> Result<()> {
-        let (boards, mut by_board) = (self.boards().await?, BTreeMap::<_, Vec<_>>::new());
+        let (boards, mut by_board) = (self.boards(), BTreeMap::<_, Vec<_>>::new());
         for notice in notices {
             by_board.entry(notice.partition % boards).or_default().push(notice);
         }
@@ -209,7 +201,7 @@ impl<T: Task> Queue<T> {
         let mut perhaps_used = self.most_boards();
         loop {
             sleep(CLEARING_INTERVAL).await;
-            let used = self.wanted_boards();
+            let used = self.boards();
             let is_clear = used >= perhaps_used
                 || match has_begun().await {
                     Some(true) => self.clear_boards(used..perhaps_used).await.is_ok(),

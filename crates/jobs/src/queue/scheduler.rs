@@ -159,7 +159,7 @@ impl<'a, T: Task> Scheduler<'a, T> {
         self.handed_out.retain(|(.., at)| at.elapsed() < SURVEY_LIFETIME);
         let handle = self.handle;
         self.turn = self.turn.wrapping_add(1);
-        let board = Partition(self.turn % handle.boards().await?);
+        let board = Partition(self.turn % handle.boards());
         let notices = self.next_notices(board, capacity).await?;
         if notices.is_empty() || !is_working.await {
             return Ok(());

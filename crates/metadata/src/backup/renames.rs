@@ -21,7 +21,7 @@ impl Record for RenameBetween {
     const REPEATABLE: bool = true;
 }
 
-/// Its version changes with each rename below format level three. A backup at that level then fails.
+/// Earlier releases change its version with each rename below format level three. A backup at that level then fails.
 #[derive(Serialize, Deserialize)]
 struct AnyRename;
 
@@ -35,9 +35,6 @@ impl Record for AnyRename {
 pub async fn note_rename(metadata: &Metadata, from: Partition, to: Partition) -> Result<()> {
     if from == to {
         return Ok(());
-    }
-    if !metadata.has_format(FormatLevel::THREE).await? {
-        metadata.put(&Key::new(Partition(0)), &AnyRename).await?;
     }
     let key = Key::new(Partition(0)).with(from.0.to_be_bytes()).with(to.0.to_be_bytes());
     metadata.put(&key, &RenameBetween([from.0, to.0])).await

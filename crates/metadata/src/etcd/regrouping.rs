@@ -30,10 +30,7 @@ use super::roster::GROUP_SIZE;
 use super::router::Router;
 use super::wire::RequestOp;
 use super::{EtcdEngine, EtcdSettings, pages, runs, too_slow};
-use crate::{
-    Error, FormatLevel, MAX_OPERATIONS, Metadata, Partition, Result, Transaction, Version,
-    Versioned,
-};
+use crate::{Error, MAX_OPERATIONS, Metadata, Partition, Result, Transaction, Version, Versioned};
 
 const PARTITIONS_AT_ONCE: usize = 32;
 
@@ -88,7 +85,6 @@ impl Metadata {
 impl Regrouping {
     /// Lists the empty group at `urls`, unless it is listed already.
     pub async fn add(&self, urls: Vec<String>) -> Result<()> {
-        self.metadata.require_format(FormatLevel::THREE).await?;
         let ((mut list, seen), groups) = (self.group_list().await?, &self.router.groups);
         let (first, number) = (&groups.first.group, list.0.len() + 1);
         if urls.len() != GROUP_SIZE {
@@ -149,7 +145,6 @@ impl Regrouping {
 
     /// Orders that the group with this number be emptied for good, unless that was ordered before.
     pub async fn retire(&self, number: usize) -> Result<()> {
-        self.metadata.require_format(FormatLevel::THREE).await?;
         let (mut list, seen) = self.group_list().await?;
         if number == 1 {
             return Err(refusal(

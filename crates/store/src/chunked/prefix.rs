@@ -13,7 +13,6 @@ use std::ops::Range;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Prefix, Sha256Hasher};
-use tessera_metadata::FormatLevel;
 
 use super::accept::Shard;
 use super::{StatedFile, Upload};
@@ -49,7 +48,6 @@ impl VerifiedPrefix {
         states: &[Prefix],
         may_read: impl Fn(RepositoryId) -> F,
     ) -> Result<Self> {
-        store.metadata().require_format(FormatLevel::TWO).await?;
         let earlier = stretch.prefix.as_ref().and_then(|it| Some((it, it.hasher_for(upload)?)));
         let (start, mut places, hasher) =
             earlier.map(|(it, hasher)| (it.bytes, it.places, hasher)).unwrap_or_default();

@@ -82,7 +82,7 @@ impl Store {
         // The sender has shown the bytes, which is all that a grant says.
         let (key, grant) =
             (upload.pin_key(pack.hash.as_bytes()), self.granting(upload.grantee, &pack));
-        let along = (self.noting(upload, &pack).await, grant);
+        let along = (self.noting(upload, &pack), grant);
         self.records_of(upload).pin_and_store(key, &pack, Some(along)).await?;
         self.0.metrics.new_bytes.inc_by(plain_bytes);
         broken.map_or(Ok(()), Err)

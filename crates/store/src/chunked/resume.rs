@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::{ChunkSet, Entry, Pack};
-use tessera_metadata::{FormatLevel, Key, Record, Transaction};
+use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::{Timestamp, charge};
 
 use super::excerpt::Excerpt;
@@ -59,13 +59,11 @@ impl Upload {
 #[tessera_runtime::boxed]
 impl Store {
     /// A write that notes a pack, in the partition of the upload's pins.
-    pub(super) async fn noting(&self, upload: &Upload, pack: &Pack) -> Transaction {
+    pub(super) fn noting(&self, upload: &Upload, pack: &Pack) -> Transaction {
         let mut transaction = Transaction::new(upload.repository.partition());
-        if self.metadata().has_format(FormatLevel::TWO).await.unwrap_or(false) {
-            let chunks = pack.table.entries().len() as u32;
-            let note = SentPack { hash: pack.hash, chunks, since: Timestamp::now() };
-            transaction.put(&upload.notes().with(pack.hash.as_bytes()), &note);
-        }
+        let chunks = pack.table.entries().len() as u32;
+        let note = SentPack { hash: pack.hash, chunks, since: Timestamp::now() };
+        transaction.put(&upload.notes().with(pack.hash.as_bytes()), &note);
         transaction
     }
 

@@ -1,7 +1,5 @@
 //! `tessera undelete`. The simulation has the races in full, and `ownership/` the restores.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use lab_cluster::Node;
 use lab_driver::{Edit, Protocol};
@@ -225,26 +223,5 @@ async fn a_purge_that_meets_a_stalled_rename_does_not_deny_the_repository() -> R
     let purge = site.client.request(Method::POST, &model.api("lfs-files/batch")).json(&files);
     assert_eq!(overtake(purging, purge.send(), stall).await?.0?.status(), 200);
     assert!(model.large_files().await?.is_empty());
-    Ok(())
-}
-
-#[tokio::test]
-async fn during_an_upgrade_a_purge_keeps_nothing_and_the_rest_says_why_it_must_wait() -> Result<()>
-{
-    let site = Site::with(Node::options().plant("FORMAT_LEVEL_STAYS")).await?;
-    let (model, pointer) = site.model_with("model", &noise(1, MIB)).await?;
-    model.purge(&pointer.sha256).await?;
-    assert_eq!(site.undelete(&["--list"]).await?["files"], json!([]));
-    for (path, body) in [
-        (model.api("super-squash/main"), json!({})),
-        (model.api("prune"), json!({ "rule": { "keep_last": 1 } })),
-        ("/api/repos/move".into(), json!({ "fromRepo": "ada/model", "toRepo": "ada/new" })),
-    ] {
-        // A request that is held takes two minutes.
-        let request = site.client.request(Method::POST, &path).timeout(Duration::from_secs(90));
-        let answer = request.json(&body).send().await?;
-        assert_eq!(answer.status(), 503);
-        assert!(answer.text().await?.contains("older release"), "{path}");
-    }
     Ok(())
 }

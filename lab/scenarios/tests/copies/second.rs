@@ -1,13 +1,12 @@
 //! Every pack gets a second copy, and collection treats the two as one.
 
 use anyhow::{Result, ensure};
-use lab_cluster::Node;
 use lab_driver::Protocol;
 use lab_s3::{Fault, Verb};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{ensure_file, eventually};
 
-use crate::{COLLECT, Site, model_at, overlapping_files, refused};
+use crate::{COLLECT, Site, model_at, overlapping_files};
 
 #[tokio::test]
 async fn old_and_new_packs_get_a_second_copy_and_can_lose_it_again() -> Result<()> {
@@ -109,15 +108,5 @@ async fn uploads_go_on_with_one_copy_while_the_other_cell_is_full() -> Result<()
     site.cells[1].behave();
     site.until_each_pack_has_two_copies().await?;
     assert_eq!(site.objects(), [3, 3]);
-    Ok(())
-}
-
-/// `engines/format.rs` shows that the level, once it has risen, shuts older nodes out.
-#[tokio::test]
-async fn no_second_copy_is_made_while_an_older_collector_can_run() -> Result<()> {
-    let site = Site::with(2, Node::options().plant("FORMAT_LEVEL_STAYS")).await?;
-    refused(site.run(&["cell", "copies", "2"]).await, "nodes of an older release")?;
-    site.push_files(0..1).await?;
-    assert_eq!(site.objects().iter().sum::<usize>(), 1);
     Ok(())
 }

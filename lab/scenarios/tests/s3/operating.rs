@@ -97,14 +97,6 @@ async fn keys_survive_a_crash_and_a_restore_names_the_absent_ones_and_keeps_limi
 }
 
 #[tokio::test]
-async fn no_bucket_is_made_while_an_older_release_may_run() -> Result<()> {
-    let site = Site::with(Node::options().plant("FORMAT_LEVEL_STAYS")).await?;
-    let refusal = site.call("steps", "make_the_bucket").await.unwrap_err().to_string();
-    ensure!(refusal.contains("(ServiceUnavailable) when calling the CreateBucket"), "{refusal}");
-    Ok(())
-}
-
-#[tokio::test]
 async fn a_block_holds_for_keys_and_for_presigned_urls() -> Result<()> {
     Site::with(Node::options()).await?.call("steps", "block_a_file").await
 }

@@ -1,5 +1,6 @@
 //! The format level of an embedded store. An older process is played by the statements that it sends.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -25,12 +26,16 @@ const OLD_STATEMENTS: [&str; 3] = [
 ];
 
 pub(crate) fn metadata_of(node: &Node) -> Result<Metadata> {
-    Ok(Metadata::new(Arc::new(SqliteEngine::open(node.data().join("metadata.sqlite"))?), 16))
+    metadata_in(&node.data())
 }
 
-async fn backup_of(node: &Node) -> Result<Vec<u8>> {
+fn metadata_in(data: &Path) -> Result<Metadata> {
+    Ok(Metadata::new(Arc::new(SqliteEngine::open(data.join("metadata.sqlite"))?), 16))
+}
+
+async fn backup_of(metadata: &Metadata) -> Result<Vec<u8>> {
     let mut file = Vec::new();
-    backup::create(metadata_of(node)?.into_engine(), &mut file).await?;
+    backup::create(metadata.clone().into_engine(), &mut file).await?;
     Ok(file)
 }
 
@@ -48,7 +53,9 @@ async fn a_node_shuts_out_an_older_process_that_has_the_file_open() -> Result<()
         for sql in OLD_STATEMENTS {
             ensure!(run(sql).is_err(), "{sql}");
         }
-        ensure!(!backup_of(&node).await?.starts_with(b"tessera metadata backup 1\n"));
+        ensure!(
+            !backup_of(&metadata_of(&node)?).await?.starts_with(b"tessera metadata backup 1\n")
+        );
     }
     Ok(())
 }
@@ -56,22 +63,26 @@ async fn a_node_shuts_out_an_older_process_that_has_the_file_open() -> Result<()
 #[tokio::test]
 async fn until_the_level_rises_new_formats_are_refused_and_backups_suit_older_releases()
 -> Result<()> {
-    let node = Node::options().plant("FORMAT_LEVEL_STAYS").start().await?;
-    let metadata = metadata_of(&node)?;
-    let refused = metadata.require_format(FormatLevel::TWO).await;
-    ensure!(matches!(refused, Err(Error::UpgradeUnfinished)));
-    ensure!(backup_of(&node).await?.starts_with(b"tessera metadata backup 1\n"));
+    for (release, level) in [(fixture::THIRD, 1), (fixture::SIXTH, 4)] {
+        let fixture = Fixture::unpack(release, &[]).await?;
+        let metadata = metadata_in(fixture.data.path())?;
+        let refused = metadata.require_format(FormatLevel::FIVE).await;
+        ensure!(matches!(refused, Err(Error::UpgradeUnfinished)));
+        let first_line = format!("tessera metadata backup {level}\n");
+        ensure!(backup_of(&metadata).await?.starts_with(first_line.as_bytes()));
 
-    let _raiser = Node::options().beside(&node).start().await?;
-    metadata.require_format(FormatLevel::TWO).await?;
-    node.operator.create_token("ada").await.map(drop)
+        let node = fixture.node().start().await?;
+        metadata.require_format(FormatLevel::FIVE).await?;
+        node.operator.create_token("dan").await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
 async fn a_later_level_shuts_this_release_out() -> Result<()> {
     let node = Node::start().await?;
     let (metadata, key) = (metadata_of(&node)?, Key::new(Partition(0)));
-    let mut file = backup_of(&node).await?;
+    let mut file = backup_of(&metadata).await?;
     let later = Connection::open(node.data().join("metadata.sqlite"))?;
     later.pragma_update(None, "user_version", FormatLevel::NEWEST.0 + 1)?;
 

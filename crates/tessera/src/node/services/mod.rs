@@ -77,7 +77,7 @@ impl Assembly {
             secret("TESSERA_METRICS_TOKEN", settings.network.metrics_token_file.as_deref())?;
         let engines = Engines::locate(settings).await?;
         let (metadata, objects) = engines.open().await?;
-        let upgrade = || Upgrade::begin(&metadata, &objects, &node.name);
+        let upgrade = || Upgrade::begin(&metadata, &node.name);
         let upgrade = until_answered(log_wait, upgrade).await?;
         let store =
             Store::new(metadata.clone(), objects.clone(), store::settings(settings, &engines)?);
