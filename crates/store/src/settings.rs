@@ -35,7 +35,8 @@ pub struct Settings {
     pub pack_bytes: u64,
     /// An import saves its progress after this much, or after a 32nd of its file if that is more.
     pub resume_bytes: u64,
-    /// Whether an upload, a copy or an import reads back the stored chunks that it reuses.
+    /// Whether an upload, a copy or an import reads back the stored chunks that it reuses. A node always
+    /// does. Tests turn it off where a read-back would hide a fault of the pins or of collection.
     pub inspect_reused: bool,
     /// How much of its predecessors one dedup answer describes to a client that sends chunks.
     pub instalment_bytes: u64,

@@ -21,7 +21,7 @@ impl Build {
     /// Makes `program` the `tessera` that this process runs from now on.
     pub(crate) async fn choose(program: &Path) -> Result<Self> {
         lab_cluster::choose_tessera(program)?;
-        let help = Command::new(program).args(["serve", "--help"]).output().await;
+        let help = Command::new(program).args(["config", "--help"]).output().await;
         let help = help.with_context(|| format!("cannot run {}", program.display()))?;
         let help = String::from_utf8_lossy(&help.stdout);
         Ok(Self {

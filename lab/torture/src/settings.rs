@@ -12,7 +12,7 @@ pub(crate) const REPAIR_AFTER: Duration = Duration::from_secs(3);
 
 /// Every node's variables. Caches are small, so that they hide no lost pack, and every lease is
 /// shorter than the longer pauses. Two seeds in three give each node a disk cache.
-pub(crate) fn settings(seed: u64) -> BTreeMap<String, String> {
+pub fn settings(seed: u64) -> BTreeMap<String, String> {
     let upload_timeout = humantime::format_duration(UPLOAD_TIMEOUT).to_string();
     let settings = [
         ("TESSERA_CACHE_MEMORY", "16MiB"),
@@ -26,14 +26,6 @@ pub(crate) fn settings(seed: u64) -> BTreeMap<String, String> {
         ("TESSERA_LEGACY_TOKEN", LEGACY_TOKEN),
     ];
     settings.map(|(name, value)| (name.to_owned(), value.to_owned())).into()
-}
-
-/// The same for nodes on S3, whose disks are replicated. With an even seed their uploads do not read
-/// back the chunks that they reuse.
-pub fn cluster_settings(seed: u64) -> BTreeMap<String, String> {
-    let mut settings = settings(seed);
-    settings.insert("TESSERA_INSPECT_REUSED".to_owned(), (seed % 2 == 1).to_string());
-    settings
 }
 
 /// What nodes and disk servers get on the cluster's own disks. With one seed in two, a disk proves its

@@ -22,7 +22,7 @@ use crate::drop_privileges::at_named_path;
 use crate::exit::failure;
 use crate::node::Engines;
 use crate::output::Output;
-use crate::settings::Settings;
+use crate::settings::{Settings, show_only};
 use crate::units;
 
 /// A node waits for ever for its cells, but a backup that hung would hold up the next one.
@@ -128,22 +128,10 @@ enum Verb {
 /// A node's settings, so that its file can be used as it is. Only those that say where the store
 /// is are shown.
 #[derive(clap::Args)]
-#[command(mut_args = hide_other_settings())]
+#[command(mut_args = show_only(&["config", "data", "partitions", "objects", "disk_server"]))]
 pub(super) struct StoreSettings {
     #[command(flatten)]
     pub(super) settings: Box<Settings>,
-}
-
-/// It is given the command's own arguments too.
-fn hide_other_settings() -> impl Fn(clap::Arg) -> clap::Arg {
-    let settings = <Settings as clap::Args>::augment_args(clap::Command::new("settings"));
-    move |argument| {
-        let id = argument.get_id();
-        let is_hidden = !["config", "data", "partitions", "objects", "disk_server"]
-            .contains(&id.as_str())
-            && settings.get_arguments().any(|it| it.get_id() == id);
-        argument.hide(is_hidden)
-    }
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {

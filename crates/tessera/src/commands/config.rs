@@ -51,7 +51,8 @@ pub(crate) fn run(Args { settings }: Args, output: Output, matches: &ArgMatches)
         Setting { key, value, origin }
     };
     let declared = Settings::augment_args(clap::Command::new(""));
-    let listed: Vec<_> = declared.get_arguments().map(describe).collect();
+    let listed: Vec<_> =
+        declared.get_arguments().filter(|it| !it.is_hide_set()).map(describe).collect();
 
     let rows = listed.iter().map(|Setting { key, value, origin }| {
         [key.clone(), value.clone().unwrap_or_default(), (*origin).to_owned()]

@@ -3,9 +3,29 @@
 use anyhow::Result;
 
 use crate::output::Output;
-use crate::settings::Settings;
+use crate::settings::{Settings, show_only};
+
+/// The settings that most nodes need.
+const SHOWN: &[&str] = &[
+    "config",
+    "data",
+    "roles",
+    "listen",
+    "admin_listen",
+    "s3_listen",
+    "public_url",
+    "tls_certificate",
+    "tls_key",
+    "cache_memory",
+    "legacy",
+    "legacy_s3",
+    "legacy_bucket",
+    "log",
+];
 
 const EXAMPLES: &str = "\
+These are the usual settings. `tessera config --help` describes all of them.
+
 Examples:
   tessera serve
   tessera serve --data /var/lib/tessera --listen 0.0.0.0:8080
@@ -19,7 +39,7 @@ Examples:
 /// It prints its addresses once it is ready. SIGTERM lets requests in progress finish; a second
 /// signal stops it at once, which loses nothing that was acknowledged.
 #[derive(clap::Args)]
-#[command(after_help = EXAMPLES)]
+#[command(after_help = EXAMPLES, mut_args = show_only(SHOWN))]
 pub(crate) struct Args {
     #[command(flatten)]
     settings: Box<Settings>,

@@ -98,7 +98,7 @@ fn check(command: &Command, key: &str, value: &str) -> Result<()> {
         Ok(_) => Ok(()),
         Err(error) => match std::error::Error::source(&error) {
             Some(reason) => bail!("`{key}` cannot be {value:?}: {reason}"),
-            None => bail!("`{key}` cannot be {value:?}; see `tessera serve --help`"),
+            None => bail!("`{key}` cannot be {value:?}; see `tessera config --help`"),
         },
     }
 }

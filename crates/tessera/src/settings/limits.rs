@@ -74,11 +74,9 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_RESUME_INTERVAL", value_name = "SIZE", default_value = "256MiB")]
     #[arg(value_parser = parse_bytes)]
     pub(crate) resume_interval: u64,
-    /// Whether uploads, copies and imports read back the stored chunks that they reuse. Without that,
-    /// one can be acknowledged on damage that nobody has found yet
-    #[arg(long, env = "TESSERA_INSPECT_REUSED", value_name = "BOOL", default_value_t = true)]
-    #[arg(action = clap::ArgAction::Set)]
-    pub(crate) inspect_reused: bool,
+    /// Accepted for the sake of older files and scripts. Reused chunks are always read back
+    #[arg(long, env = "TESSERA_INSPECT_REUSED", hide = true, value_parser = parse_inspection)]
+    inspect_reused: Option<()>,
     /// How far the work of uploads and migration gives way to pulls, from 0 to 19 as for `nice`
     #[arg(long, env = "TESSERA_UPLOAD_NICENESS", value_name = "N", default_value_t = 5)]
     #[arg(value_parser = clap::value_parser!(u8).range(..=19))]
@@ -87,4 +85,8 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_PATIENCE", value_name = "TIME", default_value = "2m")]
     #[arg(value_parser = parse_duration)]
     pub(crate) patience: Duration,
+}
+
+fn parse_inspection(text: &str) -> Result<(), &'static str> {
+    (text == "true").then_some(()).ok_or("reused chunks are always read back; remove this setting")
 }

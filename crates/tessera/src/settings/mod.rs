@@ -99,6 +99,17 @@ pub(crate) struct Settings {
     pub(crate) logging: Logging,
 }
 
+/// Hides every other setting from a command's help. They still work, and its own arguments stay.
+pub(crate) fn show_only(shown: &'static [&str]) -> impl Fn(clap::Arg) -> clap::Arg {
+    let settings = <Settings as clap::Args>::augment_args(clap::Command::new("settings"));
+    move |argument| {
+        let id = argument.get_id();
+        let is_setting = settings.get_arguments().any(|it| it.get_id() == id);
+        let is_hidden = is_setting && !shown.contains(&id.as_str());
+        argument.hide(is_hidden)
+    }
+}
+
 fn role(name: String) -> Role {
     if name == "gateway" { Role::Gateway } else { Role::Worker }
 }

@@ -9,7 +9,7 @@ use lab_torture::history::{History, Recorder};
 use lab_torture::operator::Operators;
 use lab_torture::report::Report;
 use lab_torture::run::{Options, is_supervised, supervise, torture};
-use lab_torture::settings::cluster_settings;
+use lab_torture::settings::settings;
 use lab_torture::workload::{Access, Load, Shape};
 use tokio::time::Instant;
 
@@ -79,7 +79,7 @@ pub(crate) async fn run(Args { part, options, json }: Args) -> Result<()> {
         None if is_supervised() => conclude(&torture(&options).await?, json),
         None => std::process::exit(i32::from(!supervise(&options)?)),
         Some(Part::Settings { seed }) => {
-            cluster_settings(seed).iter().for_each(|(name, value)| println!("{name}={value}"));
+            settings(seed).iter().for_each(|(name, value)| println!("{name}={value}"));
             Ok(())
         }
         Some(Part::Load {

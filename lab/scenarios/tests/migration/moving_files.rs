@@ -17,9 +17,8 @@ fn large() -> Vec<u8> {
 }
 
 /// Migrates `ada/model`, which has one large file.
-async fn migrated(nodes: &[&str]) -> Result<World> {
-    let world =
-        World::with(Setup { nodes: &[NO_TIMERS, nodes].concat(), ..Setup::default() }).await?;
+async fn migrated() -> Result<World> {
+    let world = World::with(Setup { nodes: NO_TIMERS, ..Setup::default() }).await?;
     world.direct("lab/other").create(false).await?;
     world.direct("ada/model").create(false).await?;
     world.direct("ada/model").push(Protocol::WholeFile, "main", WEIGHTS, large()).await?;
@@ -36,7 +35,7 @@ fn flip_a_bit(world: &World) -> Result<()> {
 
 #[tokio::test]
 async fn no_series_of_renames_takes_a_damaged_file_past_verify() -> Result<()> {
-    let world = migrated(&[]).await?;
+    let world = migrated().await?;
     let model = world.model("ada/model");
     model.duplicate("ada/copy0").await?;
     model.delete().await?;
@@ -69,8 +68,8 @@ async fn no_series_of_renames_takes_a_damaged_file_past_verify() -> Result<()> {
 }
 
 #[tokio::test]
-async fn an_upload_takes_no_damage_past_verify_whatever_the_settings() -> Result<()> {
-    let mut world = migrated(&["--inspect-reused=false"]).await?;
+async fn an_upload_takes_no_damage_past_verify() -> Result<()> {
+    let mut world = migrated().await?;
     let (model, other) = (world.model("ada/model"), world.model("lab/other"));
     flip_a_bit(&world)?;
     let verify = world.migrate(&["verify"]);

@@ -60,6 +60,27 @@ fn the_help_of_a_restore_has_its_own_flags_and_not_a_nodes() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn the_help_of_serve_is_short_and_that_of_config_has_every_setting() -> Result<()> {
+    let (usual, all) = (tessera(&["serve", "--help"])?, tessera(&["config", "--help"])?);
+    assert!(usual.contains("--listen <") && usual.contains("tessera config --help"));
+    assert!(usual.matches("[env: ").count() <= 15, "{usual}");
+    let settings: Vec<Value> = serde_json::from_str(&tessera(&["config", "--json"])?)?;
+    for setting in settings {
+        let flag = setting["key"].as_str().context("no key")?.replace('_', "-");
+        assert!(all.contains(&format!("--{flag} ")), "{flag} is described nowhere");
+    }
+    Ok(())
+}
+
+#[test]
+fn reused_chunks_are_read_back_whatever_an_older_file_says() -> Result<()> {
+    check_configuration("inspect_reused = true")?;
+    let refusal = check_configuration("inspect_reused = false").unwrap_err().to_string();
+    assert!(refusal.contains("remove this setting"), "{refusal}");
+    Ok(())
+}
+
 /// Runs `tessera config` on a machine that has the files which `text` names in `/etc/tessera`.
 fn check_configuration(text: &str) -> Result<String> {
     let folder = tempfile::tempdir()?;

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::keys::BUCKET;
 use crate::run;
-use crate::settings::{cluster_settings, disk_settings, settings};
+use crate::settings::{disk_settings, settings};
 use crate::workload::Access;
 
 const OWNER_TOKEN: &str = "torture-owner-token";
@@ -226,7 +226,7 @@ impl Stage {
     }
 
     fn add_cluster(&mut self, mut shape: Shape, spare_etcd_groups: usize, seed: u64) -> Result<()> {
-        let (s3_addresses, mut environment) = (self.s3_addresses(), cluster_settings(seed));
+        let (s3_addresses, mut environment) = (self.s3_addresses(), settings(seed));
         environment.extend(self.legacy_settings());
         environment.extend(disk_settings(seed).into_iter().filter(|_| shape.disks > 0));
         let legacy = environment.remove("TESSERA_LEGACY");

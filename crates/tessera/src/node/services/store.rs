@@ -36,8 +36,6 @@ pub(super) fn settings(settings: &Settings, engines: &Engines) -> Result<tessera
         has_congestion_windows: engines.has_s3() && limits.read_depth.is_none(),
         upload_memory_bytes: limits.upload_memory,
         resume_bytes: limits.resume_interval.max(1 << 20),
-        // Otherwise a damaged file could move to a repository that `verify` has already read.
-        inspect_reused: limits.inspect_reused || settings.migration.legacy.is_some(),
         upload_disk_bytes: limits.upload_disk,
         spool_directory: settings.data.clone(),
         patience: limits.patience,
