@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::ops::{Deref, DerefMut, Range};
 use std::os::unix::fs::FileExt;
+use std::time::Instant;
 
 use bytes::Bytes;
 use tessera_runtime::Buffer;
@@ -62,12 +63,18 @@ pub(crate) fn write(disk: &Disk, file: &mut File, payload: &Payload) -> io::Resu
         // A file system that refuses is written through the cache.
         set_direct(file, true).ok();
     }
+    let mut last_step = None;
     let write_step = |step: &[u8]| {
         let (sectors, rest) = step.as_chunks::<SECTOR_BYTES>();
         if is_direct {
             disk.defer_to_reads();
         }
+        if let Some(took) = last_step {
+            disk.defer_to_short_writes(took);
+        }
+        let began = Instant::now();
         write_sectors(file, sectors.as_flattened())?;
+        last_step = Some(began.elapsed());
         if rest.is_empty() { Ok(()) } else { write_cached(file, rest) }
     };
     match payload.as_ref() {

@@ -186,6 +186,7 @@ impl Directory {
 
     fn put(&self, path: &Path, payload: &Payload, turn: Option<Turn>) -> io::Result<()> {
         let folder = path.parent().expect("objects lie within the root");
+        let _if_short = self.disk.begin_write(payload.content_length());
         self.make_folder(folder)?;
         let aside = self.staging.lock().new_name();
         let durably = !fault::planted("BUG_SKIP_FSYNC");
