@@ -12,7 +12,7 @@ use tessera_runtime::{compute, random};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::holder::{Body, Holder, Label, Verdict};
+use crate::holder::{Body, Holder, Incoming, Label, Verdict};
 use crate::{Description, DiskId, Error, Medium, Membership, Reply, Request, Result, Site};
 
 /// How often a disk makes a new mark, unless a setting says otherwise. A disk that loses less
@@ -96,7 +96,15 @@ impl Bay {
         request: Request,
         body: Payload,
     ) -> Result<(Reply, Payload)> {
+        let _incoming = self.expect(disk, &request, body.content_length());
         self.pass_on(disk, request, Body::Plain(body), Sender::Deleter).await
+    }
+
+    /// Counts the body of a write towards the disk's load. Call it before that has been received.
+    pub(crate) fn expect(&self, disk: DiskId, request: &Request, bytes: usize) -> Option<Incoming> {
+        let Request::Put { .. } = request else { return None };
+        let holder = self.holder.lock().clone().filter(|holder| holder.id == disk)?;
+        Some(holder.expect(bytes as u64))
     }
 
     pub(crate) async fn pass_on(

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessera_objects::Payload;
 
 use crate::{
-    Description, Disk, Error, Fill, Mended, Object, Result, Summary, VolumeId, VolumeRecord,
+    Description, Disk, Error, Fill, Load, Mended, Object, Result, Summary, VolumeId, VolumeRecord,
 };
 
 /// A call, without the bytes that go with it.
@@ -29,7 +29,8 @@ pub enum Request {
     Inventory { volume: VolumeId, prefix: String },
     AskPlace,
     HastenMark,
-    Inspect { volume: VolumeId, name: String },
+    Inspect { volume: VolumeId, name: String, may_decline: bool },
+    Load { volume: Option<VolumeId> },
 }
 
 /// An answer, without the bytes that go with it.
@@ -44,6 +45,7 @@ pub enum Reply {
     Mended(Mended),
     Description(Description),
     Records(Vec<VolumeRecord>),
+    Load(Load),
 }
 
 impl Request {
@@ -64,6 +66,7 @@ impl Request {
             Self::AskPlace => "ask_place",
             Self::HastenMark => "hasten_mark",
             Self::Inspect { .. } => "inspect",
+            Self::Load { .. } => "load",
         }
     }
 }
@@ -100,6 +103,10 @@ impl<L: Line> Disk for L {
         }
     }
 
+    async fn load(&self, volume: Option<VolumeId>) -> Result<Load> {
+        ask!(self, Request::Load { volume }, Load)
+    }
+
     async fn get(&self, volume: VolumeId, name: &str, range: Range<u64>) -> Result<Bytes> {
         self.offer_get(volume, name, range, false).await
     }
@@ -123,8 +130,14 @@ impl<L: Line> Disk for L {
         ask!(self, Request::Verify { volume, name: name.into() }, Summary)
     }
 
-    async fn inspect(&self, volume: VolumeId, name: &str, inspection: Bytes) -> Result<()> {
-        let request = Request::Inspect { volume, name: name.into() };
+    async fn inspect(
+        &self,
+        volume: VolumeId,
+        name: &str,
+        inspection: Bytes,
+        may_decline: bool,
+    ) -> Result<()> {
+        let request = Request::Inspect { volume, name: name.into(), may_decline };
         match self.call(request, inspection.into()).await? {
             (Reply::Done, _) => Ok(()),
             _ => Err(wrong_reply()),

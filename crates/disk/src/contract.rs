@@ -27,6 +27,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Stores an object in an open volume whose record names this disk.
     async fn put(&self, volume: VolumeId, name: &str, object: Object) -> Result<Fill>;
 
+    /// What a `put` would meet now, in a `volume` if the writer knows of one. It is only advice, and reads nothing.
+    async fn load(&self, volume: Option<VolumeId>) -> Result<Load>;
+
     /// As much of a range as lies within the object, checked against the checksums beside it.
     async fn get(&self, volume: VolumeId, name: &str, range: Range<u64>) -> Result<Bytes>;
 
@@ -47,7 +50,14 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Has the holder read and check some chunks of a pack, which then need not cross the network. The
     /// `inspection` is [`tessera_formats::Inspection`]'s bytes. If a chunk fails, the error is `Damaged`.
-    async fn inspect(&self, volume: VolumeId, name: &str, inspection: Bytes) -> Result<()>;
+    /// If it `may_decline`, a disk that is behind with its reads fails at once, as `Busy`.
+    async fn inspect(
+        &self,
+        volume: VolumeId,
+        name: &str,
+        inspection: Bytes,
+        may_decline: bool,
+    ) -> Result<()>;
 
     /// Removes an object, if there is one. It takes the second key.
     async fn delete(&self, volume: VolumeId, name: &str) -> Result<()>;
@@ -133,6 +143,17 @@ pub struct Fill {
 impl Fill {
     /// A holder takes no more than this into one volume, so that its listing fits in one reply.
     pub const MAX_OBJECTS: u64 = 250_000;
+}
+
+/// What a write would meet at a disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// The length of the objects that it is receiving or writing.
+    pub write_bytes: u64,
+    /// Whether it would decline a read.
+    pub is_behind_with_reads: bool,
+    /// Whether it knows that the volume has been sealed.
+    pub is_sealed: bool,
 }
 
 /// What [`Disk::mend`] had to do.

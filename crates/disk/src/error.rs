@@ -67,6 +67,11 @@ impl Error {
         Self::Invalid { cause: cause.to_string() }
     }
 
+    pub(crate) fn needs_delete_key() -> Self {
+        let cause = "deleting or replacing an object needs its TESSERA_DISK_DELETE_KEY".into();
+        Self::Denied { cause }
+    }
+
     pub(crate) fn misconfigured(cause: impl Display) -> Self {
         Self::Misconfigured { cause: cause.to_string() }
     }

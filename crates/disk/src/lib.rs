@@ -20,7 +20,9 @@ mod wire;
 
 pub use bay::{Bay, MARK_INTERVAL};
 pub use calls::{Line, Reply, Request};
-pub use contract::{Connector, Description, Disk, Fill, MAX_OBJECT_BYTES, Mended, Object, Summary};
+pub use contract::{
+    Connector, Description, Disk, Fill, Load, MAX_OBJECT_BYTES, Mended, Object, Summary,
+};
 pub use disk_record::{DiskRecord, DiskState, Proof, Site, Space};
 pub use error::{Error, Result};
 pub use holder::Membership;

@@ -10,7 +10,7 @@ use tessera_disk::{Connector, Disk, VolumeId};
 use tessera_metadata::{Key, Metadata, Partition};
 use tessera_objects::{Bucket, Error, Payload, Result, may_start_volume_names, volume_in};
 
-use crate::hedge::Hedging;
+use crate::hedge::{Attempts, Hedging};
 use crate::open::OpenVolumes;
 use crate::records::Records;
 
@@ -62,7 +62,9 @@ impl Volumes {
 
     /// Reads the table of disks, and that of volumes unless it is long, so that few requests need look anything up.
     pub async fn warm_up(&self) -> Result<()> {
-        self.records.read_all().await
+        self.records.read_all().await?;
+        self.open.learn(self.records.remembered(), self.settings.epoch);
+        Ok(())
     }
 }
 
@@ -142,11 +144,11 @@ impl Bucket for Volumes {
 
     async fn vouches_for(&self, name: &str, bytes: u64, inspection: Bytes) -> bool {
         let Ok(Some(id)) = volume_of(name) else { return false };
-        let inspect = |disk: Arc<dyn Disk>| {
+        let inspect = |disk: Arc<dyn Disk>, may_decline| {
             let inspection = inspection.clone();
-            async move { disk.inspect(id, name, inspection).await }
+            async move { disk.inspect(id, name, inspection, may_decline).await }
         };
-        self.read(id, name, bytes, inspect).await.is_ok()
+        self.read_beside(&Attempts::default(), id, name, bytes, inspect).await.is_ok()
     }
 
     async fn choose_volume(&self) -> Result<Option<String>> {

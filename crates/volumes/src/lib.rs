@@ -6,7 +6,7 @@
 //! | To follow | Start at |
 //! |---|---|
 //! | which names go where | `bucket.rs` |
-//! | which three disks get a new pack | `triples.rs` |
+//! | which three disks get a new pack | `triples.rs`, and then `steering.rs` |
 //! | how their volume is found, opened and closed | `open.rs` |
 //! | a write | `write.rs` |
 //! | a read, and what counts as an absence | `read.rs` |
@@ -23,6 +23,7 @@ mod open;
 mod read;
 mod records;
 mod silent;
+mod steering;
 mod sweep;
 mod triples;
 mod write;

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// A call that has waited this long, while the disk has answered no other, has a probe sent.
 const SUSPICION: Duration = Duration::from_millis(100);
-const LONGEST_PROBE: Duration = Duration::from_secs(3);
+pub(crate) const LONGEST_PROBE: Duration = Duration::from_secs(3);
 /// Between the probes of a disk that fails.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// How often the record of such a disk is read, since it may have moved to another address.

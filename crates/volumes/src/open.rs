@@ -15,6 +15,7 @@ use tessera_runtime::KeyedMutex;
 
 use crate::link::{Link, Refusal};
 use crate::records::Volume;
+use crate::steering::CANDIDATES;
 use crate::triples::{self, Triple};
 use crate::{Volumes, read, unavailable, write};
 
@@ -45,6 +46,23 @@ pub(crate) struct OpenVolumes {
 }
 
 impl OpenVolumes {
+    pub(crate) fn known(&self, triple: Triple) -> Option<VolumeId> {
+        self.known.lock().get(&triple).copied()
+    }
+
+    /// Spares the first write to each of their triples two reads in a row.
+    pub(crate) fn learn(&self, volumes: Vec<Arc<Volume>>, epoch: u64) {
+        for Volume { record, .. } in volumes.iter().map(Arc::as_ref) {
+            let disks = Vec::from_iter(record.holders.iter().map(|it| it.disk));
+            if let Ok(triple) = Triple::try_from(disks)
+                && !record.is_sealed
+                && record.id.epoch == epoch
+            {
+                self.known.lock().entry(triple).or_insert(record.id);
+            }
+        }
+    }
+
     pub(crate) fn forget(&self, volume: VolumeId) {
         self.known.lock().retain(|_, it| *it != volume);
     }
@@ -53,19 +71,19 @@ impl OpenVolumes {
 #[tessera_runtime::boxed]
 impl Volumes {
     pub(crate) async fn volume_for_writing(&self) -> Result<VolumeId> {
-        let triple = match self.choose_among(&self.records.disks().await?) {
-            Ok(triple) => triple,
+        let candidates = match self.choose_among(&self.records.disks().await?) {
+            Ok(candidates) => candidates,
             Err(_) => {
                 self.records.look_for_more_disks().await?;
                 self.choose_among(&self.records.disks().await?)?
             }
         };
-        let known = || self.open.known.lock().get(&triple).copied();
-        if let Some(volume) = known() {
+        let triple = self.least_busy(candidates).await;
+        if let Some(volume) = self.open.known(triple) {
             return Ok(volume);
         }
         let _alone = self.open.lookups.take(triple).await;
-        if let Some(volume) = known() {
+        if let Some(volume) = self.open.known(triple) {
             return Ok(volume);
         }
         let volume = self.find_or_open(triple).await?;
@@ -124,7 +142,7 @@ impl Volumes {
         });
     }
 
-    fn choose_among(&self, disks: &[Arc<Link>]) -> Result<Triple> {
+    fn choose_among(&self, disks: &[Arc<Link>]) -> Result<Vec<Triple>> {
         let silent = self.records.silent.read();
         let those = |is_wanted: &dyn Fn(&Arc<Link>, &DiskRecord) -> bool| {
             let records = disks.iter().map(|link| (link, link.record()));
@@ -144,7 +162,9 @@ impl Volumes {
                 !link.is_down(write::SILENCE) && (refusal.is_none() || refusal == excused)
             })
         };
-        let chosen = triples::choose(&sound).or_else(|| triples::choose(&usable(None)));
+        let draw =
+            |disks: &[_]| (0..CANDIDATES).map(|_| triples::choose(disks)).collect::<Option<_>>();
+        let chosen = draw(&sound).or_else(|| draw(&usable(None)));
         chosen.ok_or_else(|| match triples::machines(&usable(Some(Refusal::Full))) {
         COPIES.. => Error::Full,
         up => unavailable(format!(

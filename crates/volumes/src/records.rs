@@ -145,6 +145,10 @@ impl Records {
         Ok(record.map(|record| self.adopt(record.value)))
     }
 
+    pub(crate) fn remembered(&self) -> Vec<Arc<Volume>> {
+        self.volumes.read().values().cloned().collect()
+    }
+
     /// A volume as it was at some time.
     pub(crate) async fn volume(&self, id: VolumeId) -> Result<Arc<Volume>> {
         let known = || self.volumes.read().get(&id).cloned();

@@ -106,7 +106,7 @@ fn calls() -> Vec<Vec<u8>> {
             (put("a"), "new".into()),
             (put("b"), "new".into()),
             (
-                Request::Inspect { volume, name: name.clone() },
+                Request::Inspect { volume, name: name.clone(), may_decline: true },
                 Inspection::write(pack().table.entries()),
             ),
         ];
@@ -118,6 +118,7 @@ fn calls() -> Vec<Vec<u8>> {
             Request::List { volume, prefix: prefix.clone() },
             Request::Inventory { volume, prefix },
             Request::Follow { volume },
+            Request::Load { volume: Some(volume) },
         ];
         let of_places =
             Vec::from_iter(asked.lock().iter().map(|it| (Request::AskPlace, it.clone())));

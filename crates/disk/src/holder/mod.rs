@@ -5,13 +5,14 @@
 
 mod age;
 mod following;
+mod load;
 mod mending;
 mod objects;
 mod reads;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -23,6 +24,7 @@ use tokio::sync::RwLock;
 use self::age::SharedCheck;
 pub(crate) use self::age::{Label, Verdict};
 use self::following::Volume;
+pub(crate) use self::load::Incoming;
 use self::reads::Reads;
 use crate::frames::Draft;
 use crate::{
@@ -63,6 +65,8 @@ pub(crate) struct Holder {
     site: Site,
     shelf: Shelf,
     reads: Reads,
+    /// The length of the objects that are being received or written.
+    incoming_bytes: AtomicU64,
     /// As it is on the medium.
     label: Mutex<Label>,
     marking: tokio::sync::Mutex<()>,
@@ -92,6 +96,7 @@ impl Holder {
             site,
             shelf,
             reads: Reads::default(),
+            incoming_bytes: AtomicU64::new(0),
             label,
             marking,
             shared_check,
@@ -144,11 +149,15 @@ impl Holder {
             }
             Request::Put { volume, name, summary, is_read_back } => {
                 let put = self.change(move |it| async move {
-                    it.put(volume, &name, (body, summary), is_read_back).await
+                    it.put(volume, &name, (body, summary), is_read_back, sender).await
                 });
                 Reply::Fill(put.await?)
             }
-            Request::Inspect { volume, name } => {
+            Request::Inspect { may_decline: true, .. } if self.reads.are_behind() => {
+                return Err(Error::Busy);
+            }
+            Request::Load { volume } => Reply::Load(self.load(volume)?),
+            Request::Inspect { volume, name, .. } => {
                 self.inspect(volume, &name, &body.plain()?).await?;
                 Reply::Done
             }

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use futures::TryStreamExt;
 use tessera_formats::Inspection;
 use tessera_objects::Payload;
+use tessera_places::Sender;
 use tessera_runtime::{background, compute, fault};
 
 use super::{Body, Holder};
@@ -50,6 +51,7 @@ impl Holder {
         name: &str,
         object: (Body, Summary),
         is_read_back: bool,
+        sender: Sender,
     ) -> Result<Fill> {
         let (file, volume, bytes) = (file_of(id, name)?, self.volume(id), object.1.bytes);
         self.membership()?;
@@ -64,11 +66,23 @@ impl Holder {
         if !volume.says(|it| it.is_complete_on(self.id)) {
             return Err(Error::NotHeld { volume: id });
         }
+        if sender != Sender::Deleter {
+            self.refuse_to_replace(&file, object.1).await?;
+        }
         fault::gate("disk-write").await;
         self.store(&file, object, is_read_back).await?;
         let mut fill = volume.fill.lock();
         *fill = Fill { bytes: fill.bytes + bytes, objects: fill.objects + 1 };
         Ok(*fill)
+    }
+
+    /// To give an object other bytes would be to delete it. A new name costs no read of the disk.
+    async fn refuse_to_replace(&self, file: &str, new: Summary) -> Result<()> {
+        match frames::read(&*self.medium.bucket, file, 0..0).await {
+            Ok((_, present)) if present != new => Err(Error::needs_delete_key()),
+            Ok(_) | Err(Error::NotFound { .. } | Error::Damaged { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Checks an object as it arrived, syncs it, and may read it back.

@@ -37,7 +37,7 @@ enum Call {
 impl Call {
     /// Whether it does no harm if someone who overheard it sends it again.
     fn is_read(&self) -> bool {
-        matches!(self, Self::Disk(_, Request::Get { .. }))
+        matches!(self, Self::Disk(_, Request::Get { .. } | Request::Load { .. }))
     }
 
     /// Whether the wire must check its bodies. An object is put with its writer's checksum, and whoever reads

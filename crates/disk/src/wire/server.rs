@@ -33,8 +33,9 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const MOST_REQUEST_BYTES: usize = 4096;
 /// A read with no end is usually of a manifest. Only if it is longer than this is room made for any object.
 const OPEN_READ_BYTES: u64 = 4 << 20;
-/// Calls at once on one disk: reads, writes, checks of whole objects, repairs, all others, the logs, and inspections.
-const TURNS: [usize; 7] = [32, 16, 8, 2, 16, 32, 16];
+/// Calls at once on one disk: reads, writes, checks of whole objects, repairs, all others, the logs, inspections,
+/// and questions about its load, which take no thread.
+const TURNS: [usize; 8] = [32, 16, 8, 2, 16, 32, 16, 64];
 
 /// Gives the certificate in use, which may be renewed.
 pub type Acceptor = Arc<dyn Fn() -> TlsAcceptor + Send + Sync>;
@@ -72,6 +73,7 @@ fn kind_of(request: &Request) -> usize {
         // No listing or sealing of volumes may hold up the logs.
         Request::AskPlace => 5,
         Request::Inspect { .. } => 6,
+        Request::Load { .. } => 7,
         _ => 4,
     }
 }
@@ -179,6 +181,10 @@ impl Server {
         rights: Rights,
     ) -> io::Result<()> {
         let (began, is_checked) = (Instant::now(), Call::is_checked(&call));
+        let _incoming = self.bays.iter().find_map(|(bay, _)| match &call {
+            Call::Disk(disk, request) => bay.expect(*disk, request, pending.bytes),
+            Call::Census => None,
+        });
         let _room_for_request = room_in(&self.incoming, pending.bytes as u64).await;
         let body = match call {
             Call::Disk(_, Request::Put { .. }) => {
@@ -228,16 +234,8 @@ impl Server {
                 let bytes = range.end.min(MAX_OBJECT_BYTES as u64).saturating_sub(range.start);
                 room = room_in(&self.outgoing, bytes).await;
             }
-            Request::Delete { .. } if rights != Rights::Delete => return Err(needs_delete_key()),
-            // To give an object other bytes would be to delete it.
-            Request::Put { volume, name, summary, .. } if rights != Rights::Delete => {
-                let stamp = Request::Stamp { volume: *volume, name: name.clone() };
-                match self.call(disk, stamp, Body::Plain(Payload::new()), rights).await {
-                    Ok((Reply::Summary(present), _)) if present == *summary => {}
-                    Ok(_) => return Err(needs_delete_key()),
-                    Err(Error::NotFound { .. } | Error::Damaged { .. }) => {}
-                    Err(error) => return Err(error),
-                }
+            Request::Delete { .. } if rights != Rights::Delete => {
+                return Err(Error::needs_delete_key());
             }
             _ => {}
         }
@@ -257,11 +255,5 @@ impl Server {
         let _turn = turn.map_err(|_| Error::unavailable("it is overloaded, or hangs"))?;
         let sender = if rights == Rights::Delete { Sender::Deleter } else { Sender::Writer };
         bay.pass_on(disk, request, body, sender).await
-    }
-}
-
-fn needs_delete_key() -> Error {
-    Error::Denied {
-        cause: "deleting or replacing an object needs its TESSERA_DISK_DELETE_KEY".into(),
     }
 }

@@ -3,6 +3,7 @@
 mod age;
 mod conformance;
 mod files;
+mod load;
 mod orders;
 mod rig;
 mod wire;

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tessera_disk::{
-    Connector, Disk, DiskId, DiskRecord, Error, Line, Medium, MemoryDisks, Reply, Request, Result,
-    Site, VolumeId, VolumeRecord,
+    Connector, Disk, DiskId, DiskRecord, Error, Line, Load, Medium, MemoryDisks, Reply, Request,
+    Result, Site, VolumeId, VolumeRecord,
 };
 use tessera_metadata::{MemoryEngine, Metadata};
 use tessera_objects::{Bucket, MemoryBucket, Payload, volume_in};
@@ -27,6 +27,8 @@ pub(crate) enum Fault {
     Slow(Duration),
     /// It declines what it may, and takes so long for the rest.
     Behind(Duration),
+    /// It says that it has so much to write.
+    Writing(u64),
     Full,
     /// Its server has another key than the nodes.
     WrongKey,
@@ -144,15 +146,21 @@ impl Line for Faulty {
             (None, _) | (_, Request::Describe) => {}
             (Some(Fault::Stalled), _) => pending().await,
             (Some(Fault::Slow(time)), _) => tokio::time::sleep(time).await,
-            (Some(Fault::Behind(_)), Request::Get { may_decline: true, .. }) => {
+            (
+                Some(Fault::Behind(_)),
+                Request::Get { may_decline: true, .. } | Request::Inspect { may_decline: true, .. },
+            ) => {
                 return Err(Error::Busy);
+            }
+            (Some(Fault::Writing(write_bytes)), Request::Load { .. }) => {
+                return Ok((Reply::Load(Load { write_bytes, ..Load::default() }), Payload::new()));
             }
             (Some(Fault::Behind(time)), _) => {
                 cluster.calls.lock().push((record.id, "waited in line"));
                 tokio::time::sleep(time).await
             }
             (Some(Fault::Full), Request::Put { .. }) => return Err(Error::Full),
-            (Some(Fault::Full), _) => {}
+            (Some(Fault::Full | Fault::Writing(_)), _) => {}
         }
         cluster.traffic.lock().sent += body.content_length();
         if let Request::Put { is_read_back: true, .. } = request {

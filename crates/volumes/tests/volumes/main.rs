@@ -2,4 +2,5 @@
 
 mod bucket;
 mod cluster;
+mod steering;
 mod store;

@@ -112,6 +112,17 @@ async fn a_new_byte_crosses_the_network_three_times_and_a_reused_one_never() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reused_chunks_are_checked_by_a_holder_that_is_not_behind() {
+    let cluster = Cluster::start(3).await;
+    let repository = repository();
+    write_to(&store_on(&cluster, &[]), repository, 0).await.unwrap();
+    (0..2).for_each(|machine| cluster.set(machine, Fault::Behind(Duration::from_secs(8))));
+    let began = Instant::now();
+    write_to(&store_on(&cluster, &[]), repository, 0).await.unwrap();
+    assert_eq!((began.elapsed(), cluster.take_calls("inspect").pop()), (Duration::ZERO, Some(2)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_upload_inherits_no_chunk_that_was_wrong_before_it_reached_the_disks() {
     let cluster = Cluster::start(3).await;
     let (store, repository) = (store_on(&cluster, &[]), repository());
@@ -153,6 +164,8 @@ async fn a_volume_that_is_sealed_unnoticed_costs_an_upload_only_a_new_key() {
     VolumeRecord::seal(&cluster.metadata, volume, 0).await.unwrap();
     let disks = DiskRecord::all(&cluster.metadata).await.unwrap();
     cluster.connect(&disks[0]).follow(volume).await.unwrap();
+    // Their answers then tell nothing of the seal, as if it had come just after them.
+    (0..3).for_each(|machine| cluster.set(machine, Fault::Writing(0)));
     let second = write(&store, 1).await.unwrap();
     assert_eq!((began.elapsed(), cluster.volumes().await.len()), (Duration::ZERO, 2));
     assert_reads(&store, &[first, second]).await;

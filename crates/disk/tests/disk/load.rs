@@ -1,0 +1,125 @@
+//! Writes and inspections at a disk that has other work.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::stream::BoxStream;
+use tessera_disk::*;
+use tessera_objects::{Bucket, MemoryBucket, Payload};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use crate::rig::*;
+
+/// Never ends a read or a write of an object that is named `stuck`, and counts those.
+struct Sticking(MemoryBucket, Semaphore);
+
+impl Sticking {
+    async fn stick(&self, name: &str) {
+        if name.ends_with("stuck") {
+            self.1.add_permits(1);
+            std::future::pending().await
+        }
+    }
+
+    async fn until_stuck(&self, calls: u32) {
+        self.1.acquire_many(calls).await.unwrap().forget();
+    }
+}
+
+#[tessera_runtime::boxed]
+impl Bucket for Sticking {
+    async fn put(&self, name: &str, payload: Payload) -> tessera_objects::Result<()> {
+        self.stick(name).await;
+        self.0.put(name, payload).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> tessera_objects::Result<Bytes> {
+        self.stick(name).await;
+        self.0.get(name, range).await
+    }
+
+    async fn stamp(&self, name: &str) -> tessera_objects::Result<String> {
+        self.0.stamp(name).await
+    }
+
+    async fn delete(&self, name: &str) -> tessera_objects::Result<()> {
+        self.0.delete(name).await
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, tessera_objects::Result<(String, u64)>> {
+        self.0.list(prefix)
+    }
+}
+
+async fn rig() -> (Rig, Arc<Sticking>) {
+    let mut rig = Rig::in_memory().await;
+    let files = Arc::new(Sticking(MemoryBucket::default(), Semaphore::new(0)));
+    rig.bays[0] = rig.memory.start(site(0), Medium::roomy(files.clone())).await.unwrap();
+    rig.prove(0).await.unwrap();
+    (rig, files)
+}
+
+/// The first disk, as a gateway reaches it: over the wire, and without the second key.
+async fn served(rig: &Rig) -> Arc<dyn Disk> {
+    let (listener, mut record) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), rig.record(0));
+    record.site.address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(Server::new(&rig.bays[..1], server_settings()).serve(listener));
+    let settings = ClientSettings { delete_key: None, ..client_settings() };
+    WireConnector::new(settings).unwrap().connect(&record)
+}
+
+async fn beside(stuck: impl Future, test: impl Future<Output = ()>) {
+    tokio::select! {
+        biased;
+        _ = stuck => unreachable!(),
+        () = test => {}
+    }
+}
+
+#[tokio::test]
+async fn a_write_does_not_wait_in_the_line_of_reads() {
+    let (rig, files) = rig().await;
+    let (volume, disk) = (rig.volume().await, served(&rig).await);
+    beside(join_all((0..40).map(|_| disk.get(volume, "stuck", 0..9))), async {
+        files.until_stuck(32).await;
+        disk.put(volume, "a", object(5)).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_disk_tells_of_the_writes_that_it_has_under_way_and_of_a_seal() {
+    let (rig, files) = rig().await;
+    let (volume, sealed, disk) = (rig.volume().await, rig.volume().await, served(&rig).await);
+    rig.change(sealed, |it| it.is_sealed = true).await;
+    disk.follow(sealed).await.unwrap();
+    assert_eq!(disk.load(Some(volume)).await, Ok(Load::default()));
+    assert!(disk.load(Some(sealed)).await.unwrap().is_sealed);
+    disk.put(volume, "a", object(5)).await.unwrap();
+    // The answer goes before the server is done with a call, but a connection's next call comes after.
+    assert_eq!(disk.load(None).await, Ok(Load::default()));
+    beside(disk.put(volume, "stuck", object(700)), async {
+        files.until_stuck(1).await;
+        assert_eq!(disk.load(None).await.unwrap().write_bytes, 700);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_behind_with_its_reads_says_so_and_declines_an_inspection_if_it_may() {
+    let (rig, _) = rig().await;
+    let (volume, disk) = (rig.volume().await, rig.disk(0));
+    let is_declined =
+        async |may| disk.inspect(volume, "a", Bytes::new(), may).await == Err(Error::Busy);
+    assert!(!is_declined(true).await);
+    beside(disk.get(volume, "stuck", 0..9), async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        assert!(is_declined(true).await && !is_declined(false).await);
+        assert!(disk.load(None).await.unwrap().is_behind_with_reads);
+    })
+    .await;
+}

@@ -1,0 +1,77 @@
+//! Which disks get a new pack, and what it costs to find them.
+
+use std::time::Duration;
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::registry::Registry;
+use tessera_disk::{Connector, DiskRecord, VolumeRecord};
+use tessera_objects::{Bucket, Result};
+use tessera_volumes::Volumes;
+use tokio::time::Instant;
+
+use crate::cluster::{Cluster, Fault, noise};
+
+async fn put(node: &Volumes, number: u64) -> Result<()> {
+    let name = format!("00/{number}-vol.{}-0", node.choose_volume().await?.unwrap());
+    node.put(&name, noise(number, 1000).into()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_busy_or_slow_to_answer_gets_few_packs_and_delays_no_other() {
+    let cluster = Cluster::start(12).await;
+    let packs_of_the_first = async || {
+        for number in 0..200 {
+            put(&cluster.node(), number).await.unwrap();
+        }
+        cluster.take_calls("put").into_iter().filter(|machine| *machine == 0).count()
+    };
+    let when_idle = packs_of_the_first().await;
+    for fault in [Fault::Writing(20 << 20), Fault::Slow(Duration::from_secs(1))] {
+        cluster.set(0, fault);
+        let (began, packs) = (Instant::now(), packs_of_the_first().await);
+        assert!(packs < when_idle / 4, "{packs} and {when_idle}");
+        assert!(began.elapsed() <= Duration::from_millis(1030) * packs as u32);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn where_every_disk_is_busy_the_busiest_is_still_avoided() {
+    let cluster = Cluster::start(12).await;
+    (0..12).for_each(|machine| cluster.set(machine, Fault::Writing(8 << 20)));
+    cluster.set(0, Fault::Writing(60 << 20));
+    for number in 0..200 {
+        put(&cluster.node(), number).await.unwrap();
+    }
+    let packs = cluster.take_calls("put").into_iter().filter(|machine| *machine == 0).count();
+    assert!(packs < 200 * 3 / 12 / 4, "{packs}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_warmed_up_writes_without_reading_the_metadata() {
+    let (cluster, mut registry) = (Cluster::start(3).await, Registry::default());
+    put(&cluster.node(), 0).await.unwrap();
+    cluster.metadata.register_metrics(&mut registry);
+    let calls = || {
+        let mut text = String::new();
+        encode(&mut text, &registry).unwrap();
+        std::collections::BTreeSet::from_iter(text.lines().map(str::to_owned))
+    };
+    let node = cluster.node();
+    node.warm_up().await.unwrap();
+    let before = calls();
+    put(&node, 1).await.unwrap();
+    assert_eq!(calls(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_pack_is_sent_to_a_volume_that_a_holder_knows_to_be_sealed() {
+    let cluster = Cluster::start(3).await;
+    let node = cluster.node();
+    put(&node, 0).await.unwrap();
+    let volume = cluster.volumes().await[0].id;
+    VolumeRecord::seal(&cluster.metadata, volume, 0).await.unwrap();
+    let disks = DiskRecord::all(&cluster.metadata).await.unwrap();
+    cluster.connect(&disks[0]).follow(volume).await.unwrap();
+    put(&node, 1).await.unwrap();
+    assert_eq!(cluster.volumes().await.len(), 2);
+}
