@@ -3,6 +3,7 @@
 mod archivers;
 mod attacks;
 mod bucket_takeover;
+mod busy_disks;
 mod client;
 mod codec;
 mod collection;
@@ -88,6 +89,8 @@ enum Benchmark {
     Attacks(attacks::Args),
     /// How long the switch of a bucket of 200,000 keys delays requests, and the space of its imports.
     BucketTakeover(bucket_takeover::Args),
+    /// How long a pack takes to store on disks of limited speed, in virtual time.
+    BusyDisks(busy_disks::Args),
     /// `tessera push` and `pull` against hf_xet.
     Client(client::Args),
     /// One core's speed at cutting, hashing and compressing, and the sizes that result.
@@ -198,6 +201,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Archivers(args) => archivers::run(args).await?,
         Benchmark::Attacks(args) => attacks::run(args).await?,
         Benchmark::BucketTakeover(args) => bucket_takeover::run(args).await?,
+        Benchmark::BusyDisks(args) => busy_disks::run(args)?,
         Benchmark::Client(args) => client::run(args).await?,
         Benchmark::Codec(args) => codec::run(args)?,
         Benchmark::DeltaCodec(args) => delta_codec::run(args)?,

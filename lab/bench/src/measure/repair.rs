@@ -295,6 +295,7 @@ impl Line for StandIn {
                     start,
                 })
             }
+            Request::Load { .. } => Reply::Load(Default::default()),
             Request::Follow { volume } => Reply::Record(record(volume).await?),
             Request::List { volume, .. } => {
                 let count = if record(volume).await?.is_complete_on(id) { OBJECTS } else { 0 };
