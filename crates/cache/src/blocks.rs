@@ -5,46 +5,26 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use serde::{Deserialize, Serialize};
-use tessera_chunking::Hash;
+use quick_cache::sync::Cache;
 use tessera_objects::{Error, NoDeleting, ObjectKey, Objects};
 use tessera_runtime::Buffer;
 use tessera_runtime::phase::{Phase, inherit, timed};
 use tokio::time::Instant;
 
-use crate::{DiskCache, MemoryCache, Promised, SharedFetches};
+use crate::{DiskCache, MemoryCache, Promised, SharedFetches, Span};
 
 /// About one stored chunk, so that rounding a range out to whole blocks wastes little.
 pub(crate) const BLOCK_BYTES: u64 = 64 << 10;
 
+/// Once its disks have declined an object, it is read through its keepers for this long.
+const CROWDED_FOR: Duration = Duration::from_secs(5);
+const MOST_CROWDED_OBJECTS: usize = 1024;
+
 /// A digest of an object's key, and a block's number in it.
 pub(crate) type BlockId = (u128, u32);
-
-/// Part of an object.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Span {
-    /// The object.
-    pub object: ObjectKey,
-    /// Its whole length, which says where its last block ends.
-    pub object_bytes: u64,
-    /// The part.
-    pub range: Range<u64>,
-}
-
-impl Span {
-    /// The same on every node, and evenly spread.
-    pub fn object_digest(&self) -> u128 {
-        let hash = Hash::of_chunk(self.object.to_string().as_bytes());
-        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
-    }
-
-    fn blocks(&self) -> Range<u32> {
-        (self.range.start / BLOCK_BYTES) as u32..self.range.end.div_ceil(BLOCK_BYTES) as u32
-    }
-}
 
 /// The other gateways.
 pub trait Keepers: Send + Sync + 'static {
@@ -52,9 +32,15 @@ pub trait Keepers: Send + Sync + 'static {
     /// hop, except when a crowd makes many gateways read the same objects.
     fn are_downloads_steered(&self) -> bool;
 
-    /// Exactly the bytes of a span, from the keeper of its object. `None` if that is this node, or
-    /// if the keeper does not answer: nobody waits for a peer.
+    /// Exactly the bytes of a span, from its keeper. `None` if that is this node, or if the keeper
+    /// does not answer: nobody waits for a peer.
     fn ask<'a>(&'a self, span: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>>;
+
+    /// The same for a node that relays a stripe, from one that is nearer to the stripe's keeper.
+    fn ask_upstream<'a>(&'a self, span: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>> {
+        let _ = span;
+        Box::pin(async { None })
+    }
 
     /// Says how long this node then took to get the span by itself, which shows whether the keeper
     /// or the object store was at fault.
@@ -65,11 +51,12 @@ pub trait Keepers: Send + Sync + 'static {
 
 /// A way to an object's bytes that may do better than the object itself.
 pub trait Source: Send + Sync + 'static {
-    /// Exactly the bytes of `range`.
+    /// Exactly the bytes of `range`. Only if it `may_decline` can it fail as [`Error::Busy`].
     fn get<'a>(
         &'a self,
         object: &'a ObjectKey,
         range: Range<u64>,
+        may_decline: bool,
     ) -> BoxFuture<'a, Result<Bytes, Error>>;
 }
 
@@ -84,6 +71,8 @@ struct Shared {
     keeps_nothing: bool,
     flights: SharedFetches<BlockId, Error>,
     keepers: OnceLock<Box<dyn Keepers>>,
+    /// When each object was last declined.
+    crowded: Cache<ObjectKey, Instant>,
     source: OnceLock<Arc<dyn Source>>,
     from_peers: Counter,
     from_memory: Counter,
@@ -100,6 +89,7 @@ impl BlockCache {
             memory: MemoryCache::new(memory_bytes),
             flights: SharedFetches::default(),
             keepers: OnceLock::new(),
+            crowded: Cache::new(MOST_CROWDED_OBJECTS),
             source: OnceLock::new(),
             from_peers: Counter::default(),
             from_memory: Counter::default(),
@@ -127,7 +117,7 @@ impl BlockCache {
         self.0.keepers.get().is_some_and(|keepers| keepers.are_downloads_steered())
     }
 
-    /// Whether [`Self::get`] goes straight to the object store. The reader of a steered download
+    /// Whether [`Self::get`] first tries the object store itself. The reader of a steered download
     /// caches its chunks, and nobody else will ask for its blocks.
     pub fn is_bypassed(&self, is_for_a_crowd: bool) -> bool {
         !is_for_a_crowd && self.are_downloads_steered() && self.0.disk.is_none()
@@ -135,14 +125,22 @@ impl BlockCache {
 
     /// The bytes of a span, in pieces. They have not been verified.
     pub async fn get(&self, span: &Span, is_for_a_crowd: bool) -> Result<Vec<Bytes>, Error> {
-        let keepers = self.0.keepers.get();
-        let is_shared = is_for_a_crowd || !self.are_downloads_steered();
+        let mut is_shared = is_for_a_crowd || !self.are_downloads_steered();
         if self.is_bypassed(is_for_a_crowd) {
-            return Ok(vec![self.get_uncached(&span.object, span.range.clone()).await?]);
+            match self.get_unless_crowded(&span.object, span.range.clone()).await {
+                Err(Error::Busy) => is_shared = true,
+                bytes => return Ok(vec![bytes?]),
+            }
         }
-        let Some(keepers) = keepers.filter(|_| is_shared) else {
+        let Some(keepers) = self.0.keepers.get().filter(|_| is_shared) else {
             return self.get_as_keeper(span).await;
         };
+        let parts = span.by_keeper();
+        let gets = parts.iter().map(|part| self.get_through(&**keepers, part));
+        Ok(try_join_all(Vec::from_iter(gets)).await?.concat())
+    }
+
+    async fn get_through(&self, keepers: &dyn Keepers, span: &Span) -> Result<Vec<Bytes>, Error> {
         if let Some(pieces) = timed(Phase::Peer, keepers.ask(span)).await {
             self.0.from_peers.inc_by(span.range.end - span.range.start);
             return Ok(pieces);
@@ -155,6 +153,15 @@ impl BlockCache {
 
     /// Like [`Self::get`], but never asks a peer, so nodes that disagree cannot chase each other.
     pub async fn get_as_keeper(&self, span: &Span) -> Result<Vec<Bytes>, Error> {
+        self.get_kept(span, false).await
+    }
+
+    /// The same, except that what it lacks comes from [upstream](Keepers::ask_upstream) if it can.
+    pub async fn get_as_relay(&self, span: &Span) -> Result<Vec<Bytes>, Error> {
+        self.get_kept(span, true).await
+    }
+
+    async fn get_kept(&self, span: &Span, is_relay: bool) -> Result<Vec<Bytes>, Error> {
         if self.0.keeps_nothing || span.range.end > span.object_bytes {
             return Ok(vec![self.get_uncached(&span.object, span.range.clone()).await?]);
         }
@@ -172,7 +179,7 @@ impl BlockCache {
         };
         let promised: Vec<_> = span.blocks().map(promise).collect();
         if !missing.is_empty() {
-            tokio::spawn(inherit(self.clone().load(span.clone(), missing)));
+            tokio::spawn(inherit(self.clone().load(span.clone(), missing, is_relay)));
         }
         let mut pieces = Vec::with_capacity(promised.len());
         for (number, block) in span.blocks().zip(promised) {
@@ -190,10 +197,36 @@ impl BlockCache {
         object: &ObjectKey,
         range: Range<u64>,
     ) -> Result<Bytes, Error> {
-        match self.0.source.get() {
-            Some(source) => self.counted(source.get(object, range)).await,
-            None => Box::pin(self.get_directly(object, range)).await,
+        self.offer_get(object, range, false).await
+    }
+
+    /// The same, unless the object had better be read through its keepers. That is [`Error::Busy`].
+    pub async fn get_unless_crowded(
+        &self,
+        object: &ObjectKey,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
+        if self.0.crowded.get(object).is_some_and(|at| at.elapsed() < CROWDED_FOR) {
+            return Err(Error::Busy);
         }
+        let answer = self.offer_get(object, range, true).await;
+        if let Err(Error::Busy) = answer {
+            self.0.crowded.insert(object.clone(), Instant::now());
+        }
+        answer
+    }
+
+    async fn offer_get(
+        &self,
+        object: &ObjectKey,
+        range: Range<u64>,
+        may_decline: bool,
+    ) -> Result<Bytes, Error> {
+        let get = match self.0.source.get() {
+            Some(source) => source.get(object, range, may_decline),
+            None => Box::pin(self.0.objects.offer_get(object, range, may_decline)),
+        };
+        self.counted(get).await
     }
 
     /// From this very object, for a reader who doubts what it was given.
@@ -215,7 +248,7 @@ impl BlockCache {
     }
 
     /// Lands the flights of some blocks, whose numbers ascend.
-    async fn load(self, span: Span, mut numbers: Vec<u32>) {
+    async fn load(self, span: Span, mut numbers: Vec<u32>, is_relay: bool) {
         let object = span.object_digest();
         if let Some(disk) = &self.0.disk {
             let found = disk.read(numbers.iter().map(|&number| (object, number))).await;
@@ -225,16 +258,28 @@ impl BlockCache {
                 self.land(id, Ok(block));
             }
         }
-        let runs =
-            numbers.chunk_by(|a, b| a + 1 == *b).map(|run| self.load_run(&span, object, run));
+        let runs = numbers
+            .chunk_by(|a, b| a + 1 == *b)
+            .map(|run| self.load_run(&span, object, run, is_relay));
         join_all(runs.collect::<Vec<_>>()).await;
     }
 
-    async fn load_run(&self, span: &Span, object: u128, run: &[u32]) {
+    async fn load_run(&self, span: &Span, object: u128, run: &[u32], is_relay: bool) {
         let start = u64::from(run[0]) * BLOCK_BYTES;
         let end = span.object_bytes.min(start + run.len() as u64 * BLOCK_BYTES);
         let ids = run.iter().map(|&number| (object, number));
-        match self.get_uncached(&span.object, start..end).await {
+        let relayed = match self.0.keepers.get().filter(|_| is_relay) {
+            Some(keepers) => keepers.ask_upstream(&span.part(start..end)).await,
+            None => None,
+        };
+        let loaded = match relayed {
+            Some(pieces) => {
+                self.0.from_peers.inc_by(end - start);
+                Ok(pieces.concat().into())
+            }
+            None => self.get_uncached(&span.object, start..end).await,
+        };
+        match loaded {
             Ok(bytes) => {
                 let copies = bytes.chunks(BLOCK_BYTES as usize).map(Buffer::copy_of);
                 let blocks: Vec<_> = ids

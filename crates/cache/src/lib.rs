@@ -17,8 +17,10 @@ mod blocks;
 mod disk;
 mod memory;
 mod shared_fetches;
+mod span;
 
-pub use blocks::{BlockCache, Keepers, Source, Span};
+pub use blocks::{BlockCache, Keepers, Source};
 pub use disk::DiskCache;
 pub use memory::MemoryCache;
 pub use shared_fetches::{Closed, Expected, Promised, SharedFetches};
+pub use span::Span;

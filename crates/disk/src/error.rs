@@ -40,6 +40,9 @@ pub enum Error {
     /// It says nothing of the object, nor of the disk's health.
     #[error("the disk is behind with its reads; ask another holder")]
     Busy,
+    /// The same, except that the other holders would probably say so too.
+    #[error("the disk is in demand, and has just read these bytes; share another's read")]
+    Popular,
 }
 
 impl Error {
@@ -50,7 +53,7 @@ impl Error {
             Self::Damaged { .. } => ErrorKind::Corrupt,
             Self::Sealed { .. } => ErrorKind::Conflict,
             Self::NotHeld { .. } | Self::NoSuchDisk { .. } => ErrorKind::Retry,
-            Self::Unavailable { .. } | Self::Busy => ErrorKind::Retry,
+            Self::Unavailable { .. } | Self::Busy | Self::Popular => ErrorKind::Retry,
             Self::Full => ErrorKind::Full,
             Self::Invalid { .. } => ErrorKind::Invalid,
             Self::Denied { .. } | Self::Misconfigured { .. } => ErrorKind::Internal,

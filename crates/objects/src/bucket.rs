@@ -34,6 +34,12 @@ pub trait Bucket: Send + Sync + 'static {
     /// whoever asks for all of it, with `0..u64::MAX`.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes>;
 
+    /// The same for a reader who could share another's read. Where that would spare the disks, it fails
+    /// at once, as [`Error::Busy`].
+    async fn get_unless_busy(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        self.get(name, range).await
+    }
+
     /// Some text that stays the same for as long as nothing writes to the object, and changes when
     /// something gives it other bytes. It does not show decay of the medium.
     async fn stamp(&self, name: &str) -> Result<String>;

@@ -13,6 +13,9 @@ pub enum Error {
     NotFound { name: String },
     #[error("the object store is unavailable ({cause}); try again")]
     Unavailable { cause: String },
+    /// Only [`Bucket::get_unless_busy`](crate::Bucket::get_unless_busy) fails so.
+    #[error("the object's disks are in demand; read it through its keepers")]
+    Busy,
     #[error("a volume takes no writes now ({cause}); try again")]
     NeedsNewKey { cause: String },
     #[error("the object store is full; free some space, or add a cell or a disk")]
@@ -61,7 +64,7 @@ impl Error {
             Self::NotFound { .. } => ErrorKind::NotFound,
             // A disk that is mounted again, or a bucket that is repaired, has its claim again.
             Self::Unavailable { .. } | Self::Unclaimed { .. } => ErrorKind::Retry,
-            Self::MissingFromLog { .. } | Self::NeedsNewKey { .. } => ErrorKind::Retry,
+            Self::MissingFromLog { .. } | Self::NeedsNewKey { .. } | Self::Busy => ErrorKind::Retry,
             Self::BadName { .. } => ErrorKind::Invalid,
             Self::Full => ErrorKind::Full,
             Self::Truncated { .. } | Self::Unreadable { .. } => ErrorKind::Corrupt,

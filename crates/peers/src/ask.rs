@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use reqwest::Response;
 use tessera_cache::{Keepers, Span};
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::members::Member;
-use crate::{PATH, PURPOSE, Peers, SIGNED_FOR};
+use crate::{AS_RELAY, PATH, PURPOSE, Peers, SIGNED_FOR, TURN};
 
 /// A keeper sends its headers before it looks for anything, so this times the node and not the store.
 const HEADERS_WITHIN: Duration = Duration::from_millis(400);
@@ -18,6 +19,11 @@ const HEADERS_WITHIN: Duration = Duration::from_millis(400);
 const SUSPICION: Duration = Duration::from_millis(300);
 /// One that is gets this long, which is more than a busy store takes.
 const SILENCE: Duration = Duration::from_secs(2);
+/// A stripe's keeper finds out by itself that it cannot reach the disks. So it is probably waiting in their line,
+/// which any other read would only lengthen.
+const SILENCE_ABOUT_A_STRIPE: Duration = Duration::from_secs(10);
+/// If all who ask one keeper turned to the disks when it failed, those would fail next.
+const KEEPERS_ASKED_FOR_A_STRIPE: usize = 3;
 
 impl Keepers for Peers {
     fn are_downloads_steered(&self) -> bool {
@@ -26,36 +32,84 @@ impl Keepers for Peers {
 
     fn ask<'a>(&'a self, span: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>> {
         Box::pin(async move {
-            let keeper = self.members.keeper(span.object_digest())?;
-            self.ask_keeper(&keeper, span).await
+            let digest = span.keeper_digest();
+            if !span.is_striped() {
+                return self.ask_keeper(&self.members.keeper(digest)?, span).await;
+            }
+            for keeper in self.members.stripe_keepers(digest).take(KEEPERS_ASKED_FOR_A_STRIPE) {
+                let began = Instant::now();
+                if let Some(pieces) = self.ask_keeper(&keeper, span).await {
+                    self.note_own_fetch(span, began.elapsed());
+                    return Some(pieces);
+                }
+            }
+            None
+        })
+    }
+
+    fn ask_upstream<'a>(&'a self, span: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>> {
+        Box::pin(async move {
+            self.ask_relay(&self.members.upstream(span.keeper_digest())?, span).await
         })
     }
 
     fn note_own_fetch(&self, span: &Span, took: Duration) {
-        self.members.judge_silence(span.object_digest(), took < SILENCE / 2);
+        self.members.judge_silence(span.keeper_digest(), took < SILENCE / 2);
     }
 }
 
 impl Peers {
     async fn ask_keeper(&self, keeper: &Arc<Member>, span: &Span) -> Option<Vec<Bytes>> {
-        let signed = self.signer.sign(PURPOSE, span, Timestamp::now() + SIGNED_FOR);
-        let request = self.http.get(format!("{}{PATH}/{signed}", keeper.url)).send();
+        let response = self.request(keeper, span, "").await?;
+        if let Some(turn) = response.headers().get(TURN) {
+            let relay = self.members.relay(span.keeper_digest(), turn.to_str().ok()?.parse().ok()?);
+            if let Some(relay) = relay
+                && let Some(pieces) = self.ask_relay(&relay, span).await
+            {
+                return Some(pieces);
+            }
+            return self.ask_relay(keeper, span).await;
+        }
         let began = Instant::now();
-        let response = timeout(HEADERS_WITHIN, request).await.ok().and_then(Result::ok);
+        let pieces = self.receive(keeper, span, response).await;
+        // That may be the store's fault. The next fetch will tell.
+        if pieces.is_none() && began.elapsed() >= SILENCE {
+            self.members.note_silence(keeper, span.keeper_digest());
+        }
+        pieces
+    }
+
+    async fn ask_relay(&self, relay: &Arc<Member>, span: &Span) -> Option<Vec<Bytes>> {
+        let response = self.request(relay, span, &format!("?{AS_RELAY}")).await?;
+        self.receive(relay, span, response).await
+    }
+
+    async fn request(&self, peer: &Arc<Member>, span: &Span, query: &str) -> Option<Response> {
+        let signed = self.signer.sign(PURPOSE, span, Timestamp::now() + SIGNED_FOR);
+        let request = self.send(self.http.get(format!("{}{PATH}/{signed}{query}", peer.url)));
+        let began = Instant::now();
+        let response = timeout(HEADERS_WITHIN, request).await.ok().flatten();
         let response = response.filter(|response| response.status().is_success());
-        self.members.note(keeper, response.is_some().then(|| began.elapsed()));
-        let Some(mut response) = response else {
-            tracing::debug!(url = keeper.url, "a peer does not answer");
-            return None;
-        };
-        // From here on a failure may be the store's. Our own fetch will tell.
+        self.members.note(peer, response.is_some().then(|| began.elapsed()));
+        if response.is_none() {
+            tracing::debug!(url = peer.url, "a peer does not answer");
+        }
+        response
+    }
+
+    async fn receive(
+        &self,
+        peer: &Arc<Member>,
+        span: &Span,
+        mut response: Response,
+    ) -> Option<Vec<Bytes>> {
+        let silence = if span.is_striped() { SILENCE_ABOUT_A_STRIPE } else { SILENCE };
         let (mut pieces, mut missing) = (Vec::new(), span.range.end - span.range.start);
-        let note_silence = |_: &_| self.members.note_silence(keeper, span.object_digest());
         loop {
             let piece = tokio::select! {
                 biased;
-                piece = timeout(SILENCE, response.chunk()) => piece.inspect_err(note_silence).ok()?.ok()?,
-                () = self.until_found_frozen(keeper) => return None,
+                piece = timeout(silence, response.chunk()) => piece.ok()?.ok()?,
+                () = self.until_found_frozen(peer) => return None,
             };
             let Some(piece) = piece else { break };
             missing = missing.checked_sub(piece.len() as u64)?;
@@ -64,11 +118,11 @@ impl Peers {
         (missing == 0).then_some(pieces)
     }
 
-    async fn until_found_frozen(&self, keeper: &Arc<Member>) {
+    async fn until_found_frozen(&self, peer: &Arc<Member>) {
         sleep(SUSPICION).await;
-        if timeout(HEADERS_WITHIN, self.greet(&keeper.url)).await.is_ok() {
-            return std::future::pending().await;
+        while timeout(HEADERS_WITHIN, self.greet(&peer.url)).await.is_ok() {
+            sleep(SILENCE).await;
         }
-        self.members.note(keeper, None);
+        self.members.note(peer, None);
     }
 }

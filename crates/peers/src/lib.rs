@@ -10,6 +10,7 @@
 mod ask;
 mod calls;
 mod members;
+mod network;
 mod processors;
 mod serve;
 mod steering;
@@ -22,6 +23,7 @@ use tessera_accounts::Signer;
 
 pub use crate::calls::call_route;
 use crate::members::Members;
+pub use crate::network::Network;
 pub use crate::processors::promptness_route;
 pub use crate::serve::routes;
 pub use crate::steering::{Choice, Content, Download, FRONT_SHORT_BYTES, Sample, Steering, Zone};
@@ -29,6 +31,10 @@ pub use crate::steering::{Choice, Content, Download, FRONT_SHORT_BYTES, Sample, 
 /// What a request for blocks is signed for.
 const PURPOSE: &str = "blocks";
 const PATH: &str = "/-/blocks";
+/// The query of a request that may not be passed on to a relay.
+const AS_RELAY: &str = "relay";
+/// The header with which a keeper says whose turn it is to relay a stripe.
+const TURN: &str = "x-tessera-turn";
 
 /// A larger cluster's gateways are each asked too seldom to keep a connection open.
 const FIRST_CONNECTIONS: usize = 16;
@@ -62,6 +68,7 @@ pub struct Peers {
     members: Arc<Members>,
     signer: Signer,
     http: reqwest::Client,
+    network: Arc<dyn Network>,
 }
 
 #[tessera_runtime::boxed]
@@ -72,7 +79,14 @@ impl Peers {
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .build()?;
-        Ok(Self { members: Arc::new(Members::new(name)), signer, http })
+        let network = Arc::new(http.clone());
+        Ok(Self { members: Arc::new(Members::new(name)), signer, http, network })
+    }
+
+    /// The same, asking for blocks over another network than the machine's.
+    #[must_use]
+    pub fn over(self, network: impl Network) -> Self {
+        Self { network: Arc::new(network), ..self }
     }
 
     /// Opens a connection to each of a few peers, so that the first blocks need not wait for one.
@@ -83,7 +97,7 @@ impl Peers {
 
     /// Returns once the peer has answered, or refused the connection.
     async fn greet(&self, url: &str) {
-        self.http.head(format!("{url}{PATH}/-")).send().await.ok();
+        self.send(self.http.head(format!("{url}{PATH}/-"))).await;
     }
 
     /// Replaces the list of live gateways. It may include this node.

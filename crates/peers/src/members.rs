@@ -4,6 +4,7 @@
 //! One that is much slower than the rest is passed over like one that is down. So a busy gateway is
 //! relieved of its peers, and an object that is too popular for one keeper gets a second.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -57,8 +58,16 @@ impl Member {
         self.delay.lock().filter(|(_, at)| at.elapsed() < 2 * SHUN).map(|(delay, _)| delay)
     }
 
+    fn is_cut_off(&self) -> bool {
+        self.cut_off_at.lock().is_some_and(|at| at.elapsed() < LONG_SHUN)
+    }
+
+    fn is_shunned(&self) -> bool {
+        self.is_cut_off() || self.shunned_until.lock().is_some_and(|until| Instant::now() < until)
+    }
+
     fn admits(&self) -> bool {
-        if self.cut_off_at.lock().is_some_and(|at| at.elapsed() < LONG_SHUN) {
+        if self.is_cut_off() {
             return false;
         }
         let mut until = self.shunned_until.lock();
@@ -185,6 +194,50 @@ impl Members {
             rest.swap_remove(index.unwrap_or_else(|| random::<u32>() as usize % rest.len())).clone()
         });
         chosen.collect()
+    }
+
+    /// The peers to ask for a stripe, one after the other. They end where this node's own turn comes.
+    pub(crate) fn stripe_keepers(&self, stripe: u128) -> impl Iterator<Item = Arc<Member>> {
+        /// The disks send a stripe to so many gateways at most, unless one has found them all down or slow.
+        const CANDIDATES: usize = 8;
+        let line = self.line_of(stripe, CANDIDATES, |_, _| true);
+        line.into_iter().take_while(|it| !self.is_own(it)).filter(|it| it.admits())
+    }
+
+    /// The peer whose turn it is to relay a stripe, unless that turn is the keeper's or this node's.
+    pub(crate) fn relay(&self, stripe: u128, turn: usize) -> Option<Arc<Member>> {
+        let line = self.line_of(stripe, turn.saturating_add(1), |it, _| !it.is_shunned());
+        line.get(turn.checked_rem(line.len())?).filter(|it| !self.is_own(it)).cloned()
+    }
+
+    /// The peer from which this node gets a stripe that it relays. Relays form a tree below the keeper.
+    ///
+    /// Each asks one that is before it in an order that all agree on, so none can come to wait for itself.
+    pub(crate) fn upstream(&self, stripe: u128) -> Option<Arc<Member>> {
+        const BRANCHES: usize = 8;
+        let own = score(self.own_seed, stripe);
+        let before = self.line_of(stripe, usize::MAX, |it, score| score > own && !it.is_shunned());
+        Some(before[before.len().checked_sub(1)? / BRANCHES].clone())
+    }
+
+    /// The first `count` gateways that are `wanted`, by their scores for a stripe. Where downloads are steered,
+    /// only those that take them keep stripes, since nothing may delay a front's answers.
+    fn line_of(
+        &self,
+        stripe: u128,
+        count: usize,
+        wanted: impl Fn(&Member, u64) -> bool,
+    ) -> Vec<Arc<Member>> {
+        let (all, is_any_direct) = (self.all.read(), self.are_direct.read().1);
+        let keepers = all.iter().filter(|it| it.direct.is_some() == is_any_direct);
+        let mut line = Vec::from_iter(keepers.map(|it| (score(it.seed, stripe), it)));
+        line.retain(|(score, it)| wanted(it, *score));
+        if count < line.len() {
+            line.select_nth_unstable_by_key(count, |it| Reverse(it.0));
+            line.truncate(count);
+        }
+        line.sort_unstable_by_key(|it| Reverse(it.0));
+        line.into_iter().map(|(_, it)| it.clone()).collect()
     }
 
     /// The peer to ask for an object, or `None` to fetch it here.

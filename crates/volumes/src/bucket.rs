@@ -100,7 +100,14 @@ impl Bucket for Volumes {
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         match volume_of(name)? {
-            Some(volume) => self.read_range(volume, name, range).await,
+            Some(volume) => self.read_range(volume, name, range, false).await,
+            None => self.places.get(name, range).await,
+        }
+    }
+
+    async fn get_unless_busy(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        match volume_of(name)? {
+            Some(volume) => self.read_range(volume, name, range, true).await,
             None => self.places.get(name, range).await,
         }
     }

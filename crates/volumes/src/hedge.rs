@@ -29,6 +29,8 @@ pub(crate) struct Attempts {
     /// Held by the one call that a busy disk may not decline. If a read queued at several, every node's
     /// repeats would multiply the work of disks that are already behind (`journal/machines-on-disks.md`).
     pub(crate) place_in_line: Mutex<()>,
+    /// Whether the read fails as `Busy` where it would take that place.
+    pub(crate) never_waits: bool,
 }
 
 #[tessera_runtime::boxed]
@@ -38,9 +40,11 @@ impl Volumes {
         id: VolumeId,
         name: &str,
         range: Range<u64>,
+        never_waits: bool,
     ) -> Result<Bytes> {
         let bytes = range.end.saturating_sub(range.start).min(MAX_OBJECT_BYTES as u64);
-        let (Hedging { budget, pulse }, attempts) = (&*self.hedging, &Attempts::default());
+        let Hedging { budget, pulse } = &*self.hedging;
+        let attempts = &Attempts { never_waits, ..Attempts::default() };
         let get = &|disk: Arc<dyn Disk>, may_decline| {
             let range = range.clone();
             async move { disk.offer_get(id, name, range, may_decline).await }

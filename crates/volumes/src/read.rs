@@ -47,6 +47,8 @@ struct Failures {
     /// How many of those that have not been given up are known not to have it.
     settled: usize,
     outage: Option<String>,
+    /// They have declined a read that never waits.
+    is_declined: bool,
 }
 
 #[tessera_runtime::boxed]
@@ -80,6 +82,7 @@ impl Volumes {
         loop {
             let failures = match self.ask_holders((&volume, attempts), name, bytes, &call).await {
                 Ok(answer) => return Ok(answer),
+                Err(Failures { is_declined: true, .. }) => return Err(Error::Busy),
                 Err(failures) => failures,
             };
             let current = self.records.current_volume(id).await?;
@@ -92,7 +95,7 @@ impl Volumes {
 
     async fn ask_holders<T: Send, F: Future<Output = Result<T, DiskError>> + Send>(
         &self,
-        (volume, Attempts { first_asked, place_in_line }): (&Volume, &Attempts),
+        (volume, Attempts { first_asked, place_in_line, never_waits }): (&Volume, &Attempts),
         name: &str,
         bytes: u64,
         call: &(impl Fn(Arc<dyn Disk>, bool) -> F + Sync),
@@ -112,19 +115,21 @@ impl Volumes {
         let (mut asked, mut failures) = (FuturesUnordered::new(), Failures::default());
         loop {
             let next = fit.pop_front().or_else(|| others.next());
+            if *never_waits && matches!(next, Some((_, true))) {
+                return Err(Failures { is_declined: true, ..failures });
+            }
             asked.extend(next.map(|(holder, has_declined)| async move {
                 let place = has_declined.then(|| timeout(OFFER_INTERVAL, place_in_line.lock()));
                 let place = OptionFuture::from(place).await.and_then(Result::ok);
                 let (watched, may_decline) = (holder.watch_read(bytes), place.is_none());
                 let answer =
                     unless_silent(holder, holder.call(|disk| call(disk, may_decline))).await;
-                let is_declined = may_decline && matches!(answer, Err(DiskError::Busy));
-                watched.end(is_declined);
-                (holder, (!is_declined).then_some(answer))
+                watched.end(matches!(answer, Err(DiskError::Busy)));
+                (holder, may_decline, answer)
             }));
             let has_more = fit.len() + others.len() > 0;
             let is_late = pin!(until_late(next.map(|it| it.0).filter(|_| has_more), bytes));
-            let (holder, answer) = tokio::select! {
+            let (holder, may_decline, answer) = tokio::select! {
                 biased;
                 answer = asked.next() => match answer {
                     Some(answer) => answer,
@@ -133,12 +138,17 @@ impl Volumes {
                 () = is_late => continue,
             };
             let error = match answer {
-                Some(Ok(answer)) => return Ok(answer),
-                Some(Err(error)) => error,
-                None => {
+                Ok(answer) => return Ok(answer),
+                Err(DiskError::Busy) if may_decline => {
                     fit.push_back((holder, true));
                     continue;
                 }
+                // It is not behind, so whoever needs these bytes from a disk may as well have them there.
+                Err(DiskError::Popular) if may_decline => {
+                    fit.push_front((holder, true));
+                    continue;
+                }
+                Err(error) => error,
             };
             match error {
                 DiskError::Damaged { .. } => holder.mend(volume.record.id, name),

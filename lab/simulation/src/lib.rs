@@ -8,6 +8,7 @@
 //! dice: it halts each request at each of its calls, and lets a deletion, purge or switch pass.
 //! `costs/` uses them with no faults, to count the calls of a push and of a migration.
 //! `scale/` counts what work on a whole store or a whole history reads, at any size.
+//! `popular/` plays pulls on hundreds of gateways, whose disks and links have a limited speed.
 //!
 //! ```
 //! use lab_simulation::{Schedule, Story};
@@ -29,6 +30,7 @@ mod link;
 mod migration;
 mod node;
 mod overtaking;
+pub mod popular;
 mod promises;
 mod rot;
 pub mod scale;

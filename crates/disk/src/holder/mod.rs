@@ -144,6 +144,11 @@ impl Holder {
             Request::Get { may_decline: true, .. } if self.reads.are_behind() => {
                 return Err(Error::Busy);
             }
+            Request::Get { may_decline: true, name, range, .. }
+                if self.reads.is_repeated(&name, &range) =>
+            {
+                return Err(Error::Popular);
+            }
             Request::Get { volume, name, range, .. } => {
                 return Ok((Reply::Done, self.get(volume, &name, range).await?));
             }

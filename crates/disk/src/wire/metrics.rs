@@ -69,7 +69,7 @@ impl Metrics {
             Err(Error::NotFound { .. }) => "not_found",
             Err(Error::Damaged { .. }) => "damaged",
             Err(Error::Full) => "full",
-            Err(Error::Busy) => "declined",
+            Err(Error::Busy | Error::Popular) => "declined",
             Err(Error::Unavailable { .. } | Error::Misconfigured { .. }) => "failed",
             Err(_) => "refused",
         };

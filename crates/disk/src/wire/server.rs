@@ -232,7 +232,10 @@ impl Server {
                     }
                 }
                 let bytes = range.end.min(MAX_OBJECT_BYTES as u64).saturating_sub(range.start);
-                room = room_in(&self.outgoing, bytes).await;
+                room = match may_decline {
+                    true => Some(self.outgoing.try_enter(bytes).ok_or(Error::Busy)?),
+                    false => room_in(&self.outgoing, bytes).await,
+                };
             }
             Request::Delete { .. } if rights != Rights::Delete => {
                 return Err(Error::needs_delete_key());
@@ -251,7 +254,13 @@ impl Server {
     ) -> Result<(Reply, Payload)> {
         let found = self.bays.iter().find(|(bay, _)| bay.id() == Some(disk));
         let (bay, turns) = found.ok_or(Error::NoSuchDisk { disk })?;
-        let turn = timeout(QUEUE_TIME, turns[kind_of(&request)].acquire()).await;
+        let turns = &turns[kind_of(&request)];
+        if matches!(request, Request::Get { may_decline: true, .. })
+            && turns.available_permits() == 0
+        {
+            return Err(Error::Busy);
+        }
+        let turn = timeout(QUEUE_TIME, turns.acquire()).await;
         let _turn = turn.map_err(|_| Error::unavailable("it is overloaded, or hangs"))?;
         let sender = if rights == Rights::Delete { Sender::Deleter } else { Sender::Writer };
         bay.pass_on(disk, request, body, sender).await

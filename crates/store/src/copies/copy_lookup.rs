@@ -41,13 +41,14 @@ impl Twins {
         object: &'a ObjectKey,
         range: Range<u64>,
     ) -> BoxFuture<'a, Result<Bytes>> {
-        self.get_with(object, range, move || self.look_up(object)).boxed()
+        self.get_with(object, range, false, move || self.look_up(object)).boxed()
     }
 
     async fn get_with<F: Future<Output = Option<ObjectKey>>>(
         &self,
         object: &ObjectKey,
         range: Range<u64>,
+        may_decline: bool,
         twin: impl Fn() -> F,
     ) -> Result<Bytes> {
         if !self.objects.has_cell(object.cell) {
@@ -55,8 +56,8 @@ impl Twins {
             Box::pin(StoredLayout::follow(&self.metadata, &self.objects)).await.ok();
         }
         match self.objects.layout().has_copied() {
-            true => Box::pin(self.objects.get_either(object, range, twin)).await,
-            false => self.objects.get(object, range).await,
+            true => Box::pin(self.objects.get_either(object, range, may_decline, twin)).await,
+            false => self.objects.offer_get(object, range, may_decline).await,
         }
     }
 
@@ -83,7 +84,12 @@ impl Twins {
 }
 
 impl Source for Twins {
-    fn get<'a>(&'a self, object: &'a ObjectKey, range: Range<u64>) -> BoxFuture<'a, Result<Bytes>> {
-        self.get_with(object, range, move || self.recall(object)).boxed()
+    fn get<'a>(
+        &'a self,
+        object: &'a ObjectKey,
+        range: Range<u64>,
+        may_decline: bool,
+    ) -> BoxFuture<'a, Result<Bytes>> {
+        self.get_with(object, range, may_decline, move || self.recall(object)).boxed()
     }
 }

@@ -43,7 +43,7 @@ impl Guess {
         let fetch_and_keep = async move {
             let (store, object, range, due) = owned;
             store.0.metrics.fetches.inc();
-            let get = store.blocks().get_uncached(&object, range);
+            let get = store.blocks().get_unless_crowded(&object, range);
             let fetched = store.0.reading.fetching.ask_cell(object.cell, length, &due, get).await;
             if let Ok(bytes) = fetched {
                 sender.send(bytes).ok();

@@ -154,7 +154,7 @@ impl Store {
                         Some(first) => first.get(0..table_bytes).await,
                         None => {
                             self.0.metrics.fetches.inc();
-                            self.blocks().get_uncached(&object, 0..table_bytes).await.ok()
+                            self.blocks().get_unless_crowded(&object, 0..table_bytes).await.ok()
                         }
                     }
                 };

@@ -44,6 +44,7 @@ mod outage;
 mod overload;
 mod plan_accuracy;
 mod popular_base;
+mod popular_content;
 mod programs;
 mod real_size;
 mod regroup;
@@ -167,6 +168,8 @@ enum Benchmark {
     PlanAccuracy(plan_accuracy::Args),
     /// What one more fine-tune takes after many others, and among many unrelated files.
     PopularBase(popular_base::Args),
+    /// What the most popular repositories ask of disks and keepers, on hundreds of simulated machines.
+    PopularContent(popular_content::Args),
     /// Real clients with a file of 10 GB and with small ones, up and down, beside MinIO.
     RealSize(real_size::Args),
     /// The main job while the store goes from one etcd group to three, and back to two.
@@ -240,6 +243,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Benchmark::Overload(args) => overload::run(args).await?,
         Benchmark::PlanAccuracy(args) => plan_accuracy::run(args).await?,
         Benchmark::PopularBase(args) => popular_base::run(args).await?,
+        Benchmark::PopularContent(args) => popular_content::run(args)?,
         Benchmark::RealSize(args) => real_size::run(args).await?,
         Benchmark::Regroup(args) => regroup::run(args).await?,
         Benchmark::Repair(args) => repair::run(args)?,
