@@ -125,6 +125,36 @@ async fn a_disk_declines_reads_while_it_is_behind_and_only_if_it_may() {
     assert!(!is_declined(true).await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_disk_declines_repeats_only_while_it_has_lately_been_behind() {
+    use std::time::Duration;
+    use tokio::time::{sleep, timeout};
+    let mut rig = Rig::in_memory().await;
+    let medium = Medium::roomy(Arc::new(Lying(MemoryBucket::default())));
+    rig.bays[0] = rig.memory.start(site(0), medium).await.unwrap();
+    rig.prove(0).await.unwrap();
+    let (volume, disk) = (rig.volume().await, rig.disk(0));
+    let is_popular = async |name, megabyte: u64, may| {
+        let range = megabyte << 20..(megabyte + 1) << 20;
+        disk.offer_get(volume, name, range, may).await == Err(Error::Popular)
+    };
+    assert!(!is_popular("a", 0, true).await && !is_popular("a", 0, true).await);
+    let stuck = timeout(Duration::from_millis(20), disk.get(volume, "stuck", 0..9));
+    let declined = async {
+        sleep(Duration::from_millis(10)).await;
+        disk.offer_get(volume, "a", 0..9, true).await
+    };
+    assert_eq!(tokio::join!(stuck, declined).1, Err(Error::Busy));
+    for (name, megabyte) in [("a", 0), ("a", 1), ("b", 0)] {
+        assert!(!is_popular(name, megabyte, true).await);
+        assert!(is_popular(name, megabyte, true).await && !is_popular(name, megabyte, false).await);
+    }
+    sleep(Duration::from_secs(3)).await;
+    assert!(!is_popular("a", 0, true).await && is_popular("a", 0, true).await);
+    sleep(Duration::from_secs(10)).await;
+    assert!(!is_popular("a", 0, true).await && !is_popular("a", 0, true).await);
+}
+
 #[tokio::test]
 async fn a_write_or_a_copy_that_does_not_read_back_is_not_acknowledged() {
     let mut rig = Rig::in_memory().await;

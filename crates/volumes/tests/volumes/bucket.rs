@@ -349,6 +349,24 @@ async fn a_read_passes_over_holders_that_are_behind_and_waits_only_if_it_must() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_that_can_be_shared_never_waits_in_line() {
+    let behind = Fault::Behind(Duration::from_secs(8));
+    for third in [None, Some(behind), Some(Fault::Killed), Some(Fault::Frozen)] {
+        let cluster = Cluster::start(3).await;
+        let (name, node) = (put(&cluster.node(), 0).await.unwrap(), cluster.node());
+        (0..2).for_each(|machine| cluster.set(machine, behind));
+        third.inspect(|fault| cluster.set(2, *fault));
+        let began = Instant::now();
+        match node.get_unless_busy(&name, 0..1000).await {
+            Ok(bytes) => assert!(third.is_none() && bytes == noise(0, 1000)),
+            Err(error) => assert!(third.is_some() && matches!(error, Error::Busy), "{error}"),
+        }
+        assert!(began.elapsed() < Duration::from_secs(1));
+        assert!(cluster.take_calls("waited in line").is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_waits_in_line_at_one_holder_and_leaves_it_when_another_has_caught_up() {
     let cluster = Cluster::start(3).await;
     let (name, node) = (put(&cluster.node(), 0).await.unwrap(), cluster.node());
