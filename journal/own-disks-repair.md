@@ -78,4 +78,13 @@ With the chosen rule and 650 disks, the model has 1,950 triples as written, 2,12
 
 With `T` triples on `n` machines of one disk, `k` that fail at once lose some volume with the chance 1 − exp(−T · k(k−1)(k−2) / n(n−1)(n−2)).
 One by one, with a yearly rate `r` and a repair that takes `w` years, a triple is lost at most 3r · (rw)² times a year: one disk fails, and then both others within `w`.
-[The manual](../docs/operate/disks.md#the-chance-of-a-loss) has the results for 18 PB. Both leave out damage on the last copy, and failures that share a cause.
+Both leave out damage on the last copy, and failures that share a cause.
+
+These are the results for 18 PB of files, stored as 62,800 volumes on 650 machines of one disk each. `tessera-lab measure repair` works them out for other sizes.
+A lost disk is sent by only about 18 others, so one of 20 TB takes 5 to 15 hours in any cluster of 25 or more.
+
+| Some volume is lost | With 2,550 triples, which a model gives after five years | With 8,200, scaled from the worst run of the real code |
+|---|---|---|
+| If 2% of the disks fail in a year, one by one, and a repair takes 15 hours | Once in 5 million years | Once in 1.7 million |
+| If 13 machines, or 2%, are destroyed at once | 1.6% of the time | 5% |
+| If those lie in two zones, and each volume has three | Never | Never |

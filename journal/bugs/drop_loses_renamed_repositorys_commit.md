@@ -13,4 +13,4 @@ A tester of that fix found that the loss remained if two repositories had swappe
 **Test.** `a_drop_loses_nothing_of_a_renamed_repository_whose_name_was_used_again`, `a_drop_finds_a_moved_repository_whose_former_owner_has_left_the_hub` and `a_drop_waits_until_a_repository_that_has_swapped_names_has_a_copy`.
 
 **Cost.** A drop lists the old owner's repositories and up to 10,000 others, and fails if the hub cannot list them. Not measured. A repository that has moved to another owner, beyond those
-10,000, and that nobody has asked for, is not found. Its drop gives up those records, as [the guide says](../../docs/migrate/verify.md#old-names).
+10,000, and that nobody has asked for, is not found. Its drop gives up those records, as [the guide says](../../docs/migrate/verify.md#the-inventory).

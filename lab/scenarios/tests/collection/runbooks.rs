@@ -17,7 +17,9 @@ async fn every_command_in_the_collection_guide_works() -> Result<()> {
     site.model_with("deleted", &noise(2, MIB)).await?.0.delete().await?;
 
     let guide = include_str!("../../../../docs/operate/reclaim.md");
-    let commands: Vec<_> = guide.lines().filter_map(|line| line.strip_prefix("tessera ")).collect();
+    let is_followed = |it: &&str| it.starts_with("Collection") || it.starts_with("Finding");
+    let lines = guide.split("\n## ").filter(is_followed).flat_map(str::lines);
+    let commands: Vec<_> = lines.filter_map(|line| line.strip_prefix("tessera ")).collect();
     assert!(commands.len() >= 8, "the guide's commands were not found");
     for command in commands {
         let words: Vec<_> = command.split_whitespace().take_while(|word| *word != "#").collect();

@@ -116,7 +116,9 @@ pub(super) async fn verify(
 
 /// Once the legacy hub is off, nothing but a backup can replace the metadata.
 async fn warn_of_backup(operator: &Operator, legacy: &str, output: Output) {
-    let advice = format!("Run `tessera backup create` before you turn the {legacy} off.");
+    let advice = format!(
+        "Before you turn the {legacy} off, run `tessera backup create FILE` with a node's --config or --data."
+    );
     match operator.get::<BackupStatus>("/api/backups").await.map(|it| it.newest) {
         Ok(Some(backup)) => {
             let date = crate::units::date(backup.date);
