@@ -159,3 +159,16 @@ The act `takeover` now ends with keys that listings miss. These are all its runs
 | 940022 | before c5cd88ad | embedded | **Failed**: two conditional PUTs got a 503 in place of a 412, because a trace counted as an effect. |
 | 940022 | with that fixed | embedded | Passed, with 5,368 operations on keys |
 | 931022 | the same | cluster | Passed, with 4,291 |
+
+## What it costs
+
+`tessera-lab measure bucket-takeover` ran once on one embedded node, on a busy machine with 32 cores. The checkpoints came from a real MinIO (`--minio`): three chains of eight, each of 200 MB
+and sharing 90% with the one before. The 200,000 small keys came from another node, with both stores in memory, while eight clients read, overwrote and listed them.
+
+| | Target | Measured |
+|---|---|---|
+| Space for imported checkpoints whose keys are hashes, as a multiple of the space for the same files pushed whole | 1.05 | 1.000 to 1.022 |
+| The node's peak memory meanwhile, with a cache of 128 MiB | bounded | 290 to 379 MB |
+| A request at p99, while 200,000 keys in one repository are imported and switched | 250 ms | 185 ms, against 62 ms beforehand. The slowest took 436 ms. |
+| The same within a second of the freeze; of the switch | 250 ms | 221 ms; 46 ms |
+| Small keys imported a second, by one worker | | 650 |

@@ -213,3 +213,14 @@ At one peak, 53 MiB were the program, 32 the arena, and 269 the heap, which has 
 
 **The 650 MiB of a first pull** have another cause, by the code's limits: a [reading](one-reading.md) keeps up to 320 MiB for ten seconds, so that later pulls and ranges need not ask the legacy hub again,
 and its import has up to three packs of 64 MiB and 64 MiB in its queue. Neither grows with the file. We did not trade the single read for that memory.
+
+## What it does not control
+
+- An overload of downloads under 1 MiB, or of any other request, is not controlled.
+- While most of a gateway's downloads are held back by their own clients, it does not notice an overload among the rest.
+- If clients or a distant store keep each download under about 170 MB/s, an overloaded gateway sends about a tenth less than it could, and in the worst simulated run about half, because it keeps testing whether fewer concurrent downloads would do.
+- A gateway that has room for only two or three downloads at the pace keeps a third to two thirds of its capacity on time, and recovers only once its backlog has gone.
+- While a backlog drains, the gateway stays full, and short pulls can be late: usually a few in a hundred, sometimes one in eight, and in one unexplained run two in three. If the object store is what is full, up to two in five can.
+- A burst well below the capacity can hold some downloads for a moment.
+- A held download by S3 reads ahead once it has been sent its first few bytes.
+- While the object store is the bottleneck, a cached file waits like any other.

@@ -90,3 +90,15 @@ Each fix has a test in `lab/scenarios/tests/s3/answers.py`, `refusals.py` or `fo
 | A 304 states the length of an error's text | True. It now states none. |
 | A PUT of purged bytes brings back their old keys | By reading, it does, as an upload brings back a purged file's paths in any repository. Left. |
 | A revoked token's LFS part lands after the revocation | By reading, it does. But that upload is the token's own, and cannot be completed without rights. Left. |
+
+## What it costs
+
+`tessera-lab measure s3` ran three times on one embedded node, on a busy machine with 32 cores: twice as it is, and once with
+`--size 2GB --versions 2`. Each checkpoint shares 90% with the one before.
+
+| | Target | Measured |
+|---|---|---|
+| A checkpoint in 8 MiB parts: its space, as a multiple of that of the same file sent whole | 1.05 | 0.999 to 1.003 |
+| The node's peak memory meanwhile, with a cache of 128 MiB | bounded | 579 to 607 MB for files of 500 MB; 613 to 634 MB for 2 GB |
+| A whole read's processor time, as a multiple of that of a download by the Hub API | 1.2 | 0.96 to 1.03 |
+| The same in ranges of 8 MiB | 1.2 | 1.09 to 1.14 |
