@@ -74,7 +74,13 @@ impl Markers {
 
     /// The names of all the markers, in order.
     pub async fn list(&self) -> Result<Vec<String>> {
-        let listing = self.objects.owned_bucket(self.cell).await?.list(&self.folder);
+        self.list_starting_with("").await
+    }
+
+    /// The same, of those whose names start with `prefix`.
+    pub async fn list_starting_with(&self, prefix: &str) -> Result<Vec<String>> {
+        let bucket = self.objects.owned_bucket(self.cell).await?;
+        let listing = bucket.list(&format!("{}{prefix}", self.folder));
         let names = listing.map_ok(|(name, _)| name[self.folder.len()..].to_owned());
         let mut names: Vec<_> = names.try_collect().await?;
         names.sort();

@@ -34,8 +34,9 @@ const MOST_REQUEST_BYTES: usize = 4096;
 /// A read with no end is usually of a manifest. Only if it is longer than this is room made for any object.
 const OPEN_READ_BYTES: u64 = 4 << 20;
 /// Calls at once on one disk: reads, writes, checks of whole objects, repairs, all others, the logs, inspections,
-/// and questions about its load, which take no thread.
-const TURNS: [usize; 8] = [32, 16, 8, 2, 16, 32, 16, 64];
+/// and questions about its load, which take no thread. The logs get many, since each etcd group makes six
+/// writes there in a second, and those that are under way together share a sync.
+const TURNS: [usize; 8] = [32, 16, 8, 2, 16, 128, 16, 64];
 
 /// Gives the certificate in use, which may be renewed.
 pub type Acceptor = Arc<dyn Fn() -> TlsAcceptor + Send + Sync>;
@@ -90,7 +91,7 @@ async fn room_in(gate: &Gate, bytes: u64) -> Option<Turn> {
 #[tessera_runtime::boxed]
 impl Server {
     /// The most threads that the calls to one disk can block.
-    pub const THREADS_FOR_ONE_DISK: usize = 122;
+    pub const THREADS_FOR_ONE_DISK: usize = 218;
 
     /// A server of whatever disks are in these bays. Someone else must [tend](Bay::tend) them.
     pub fn new(bays: &[Arc<Bay>], settings: ServerSettings) -> Arc<Self> {

@@ -15,6 +15,7 @@
 //! at most, however many nodes there are. Clocks only space them out.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +37,10 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// A group that takes longer may be about to lose its disks, so the witness is told meanwhile
 /// of the progress that this node is sure of.
 const CLAIM_PATIENCE: Duration = Duration::from_millis(400);
+
+/// A node that starts leaves the group's earlier writes to others for a random time between these. By then a busy
+/// group has a later checkpoint, and of a quiet one only the first of many nodes has anything to tell.
+const WAIT_AT_START: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(3);
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -107,9 +112,14 @@ impl Checkpoints {
     }
 
     pub(super) async fn keep_publishing(self) -> Infallible {
-        // The node that made the last writes may have stopped before they were witnessed.
-        let mut unpublished = Some(Checkpoint { progress: self.group.joined.floor(), token: 0 });
         let (mut written, mut covered, mut failed_at) = (self.group.written.subscribe(), 0, 0);
+        // The node that made the last writes may have stopped before they were witnessed. The checkpoint
+        // for a write of our own covers them too.
+        let inherited = Checkpoint { progress: self.group.joined.floor(), token: 0 };
+        let wait =
+            WAIT_AT_START.start + (WAIT_AT_START.end - WAIT_AT_START.start).mul_f64(random());
+        let has_written = timeout(wait, written.wait_for(|it| it.batches > 0)).await.is_ok();
+        let mut unpublished = (!has_written).then_some(inherited);
         loop {
             if let Some(checkpoint) = unpublished {
                 match self.check_and_publish(checkpoint).await {

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future;
+use futures::{StreamExt, TryStreamExt, future, stream};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep};
@@ -25,6 +25,9 @@ const PATIENCE: Duration = Duration::from_millis(250);
 
 /// While a group is down, all the nodes together must not overload the first with that question.
 const LEAST_INTERVAL_OF_DOUBT: Duration = Duration::from_secs(5);
+
+/// Each comparison with the witness takes a connection of its own, and all nodes may be starting.
+const COMPARED_AT_ONCE: usize = 8;
 
 pub(super) struct Groups {
     pub(super) settings: EtcdSettings,
@@ -165,7 +168,8 @@ impl Groups {
         let _turn = self.changing.lock().await;
         let live = self.live();
         let checkpoints = Vec::from_iter(live.iter().map(|lanes| lanes.checkpoints(&witness)));
-        future::try_join_all(checkpoints.iter().map(|it| it.compare_at_start())).await?;
+        let comparisons = Vec::from_iter(checkpoints.iter().map(|it| it.compare_at_start()));
+        stream::iter(comparisons).buffer_unordered(COMPARED_AT_ONCE).try_collect::<()>().await?;
         neighbours::compare(&Vec::from_iter(live.iter().map(|lanes| lanes.group.clone()))).await?;
         live.iter().for_each(|lanes| lanes.keep_informing(&witness));
         assert!(self.witness.set(witness).is_ok(), "an engine has one witness");

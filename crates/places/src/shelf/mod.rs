@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use tessera_objects::{Bucket, Error, Protection, Result};
 use tessera_runtime::{KeyedMutex, Reserve, fault};
 use tokio::sync::RwLock;
@@ -23,6 +24,9 @@ use crate::protocol::{Call, Content, Entry, Outcome, Reply, Request, Standing, V
 const PAGE_ENTRIES: usize = 1000;
 /// One [`Call::Check`] stops after so many bytes.
 const CHECKED_BYTES: u64 = 16 << 20;
+/// Every node reads the claims and each etcd group's checkpoint. Entries that are as short stay in memory.
+const SHORT_BYTES: usize = 256;
+const SHORT_ENTRIES: usize = 4096;
 
 /// What the sender of a request has shown that it may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +46,8 @@ struct Inner {
     /// A call holds it for reading while it works, so nothing is under way when it changes.
     standing: RwLock<Standing>,
     index: Mutex<BTreeMap<String, Entry>>,
+    /// The bytes of short entries. They count only while `index` has that very entry.
+    short: Cache<String, (Entry, Bytes)>,
     /// False at first, and after a failure that may have left the files other than `index` says.
     is_loaded: AtomicBool,
     names: KeyedMutex<String>,
@@ -52,7 +58,8 @@ impl Shelf {
     /// The shelf of the disk with this id, under `places/` in its `bucket`. It is read at the first request.
     pub fn new(bucket: Arc<dyn Bucket>, disk: &str) -> Self {
         let (standing, index, is_loaded, names) = Default::default();
-        Self(Arc::new(Inner { files: Files::new(bucket, disk), standing, index, is_loaded, names }))
+        let (files, short) = (Files::new(bucket, disk), Cache::new(SHORT_ENTRIES));
+        Self(Arc::new(Inner { files, standing, index, short, is_loaded, names }))
     }
 
     /// Answers a request that a [`PlaceLink`](crate::PlaceLink) has delivered. `is_proved` says whether
@@ -125,11 +132,9 @@ impl Inner {
                 return Ok(Outcome::Described(standing.clone()));
             }
             Call::Read { name, up_to_bytes } => {
-                // Every node keeps reading the claims, whose names say all that there is to them.
                 let known = self.index.lock().get(&name).copied();
-                let is_empty = |it: &Entry| !it.is_damaged && it.content == Some(Content::of(&[]));
-                let (entry, body) = match known.filter(is_empty) {
-                    Some(entry) => (Some(entry), Some(Bytes::new())),
+                let (entry, body) = match self.short.get(&name).filter(|it| Some(it.0) == known) {
+                    Some((entry, body)) => (Some(entry), Some(body)),
                     None => self.read(&name, up_to_bytes).await?,
                 };
                 return Ok(Outcome::Read(entry, body));
@@ -169,6 +174,7 @@ impl Inner {
                 |it: &Entry| !it.is_damaged && it.content.is_some_and(|it| it.bytes <= up_to_bytes);
             let Some(entry) = found.filter(is_wanted) else { return Ok((found, None)) };
             if let Some(body) = self.files.read(name, &entry).await? {
+                self.remember(name, entry, &body);
                 return Ok((found, Some(body)));
             }
             // Otherwise a later version has just taken its place.
@@ -176,6 +182,14 @@ impl Inner {
                 tracing::warn!(name, "an entry of this place is damaged");
                 same.is_damaged = true;
             }
+        }
+    }
+
+    fn remember(&self, name: &str, entry: Entry, body: &[u8]) {
+        if body.len() <= SHORT_BYTES && entry.content.is_some() && !entry.is_damaged {
+            self.short.insert(name.to_owned(), (entry, Bytes::copy_from_slice(body)));
+        } else {
+            self.short.remove(name);
         }
     }
 
@@ -197,7 +211,8 @@ impl Inner {
         if sender == Sender::Writer && self.would_destroy(&name, &entry, &body).await? {
             return Ok(Outcome::Denied);
         }
-        self.files.write(&name, &entry, body).await?;
+        self.files.write(&name, &entry, body.clone()).await?;
+        self.remember(&name, entry, &body);
         self.index.lock().insert(name.clone(), entry);
         if let Some(earlier) = earlier.filter(|it| it.version != entry.version) {
             self.files.remove(&name, &earlier).await?;

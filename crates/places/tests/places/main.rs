@@ -230,24 +230,51 @@ async fn what_one_read_has_seen_no_later_read_misses() {
 #[tokio::test(start_paused = true)]
 async fn rot_is_never_returned_and_a_scrub_mends_it() {
     let cluster = Cluster::new(5).await;
-    let client = cluster.client();
-    put(&client, "entry", "text").await.unwrap();
+    // A short one would be answered from memory.
+    let (client, text) = (cluster.client(), "text".repeat(100));
+    put(&client, "entry", &text).await.unwrap();
     settle().await;
     let rot = async |disks: std::ops::Range<usize>| {
         for disk in &cluster.disks[disks] {
-            put(&*disk.files, &disk.entries().await[0], "test").await.unwrap();
+            put(&*disk.files, &disk.entries().await[0], &"test".repeat(100)).await.unwrap();
         }
     };
     rot(0..4).await;
-    assert_eq!(get(&client, "entry").await.unwrap().unwrap(), "text");
+    assert_eq!(get(&client, "entry").await.unwrap().unwrap(), text);
     assert_eq!(client.scrub().await.unwrap().copied, 1);
     rot(1..5).await;
-    assert_eq!(get(&client, "entry").await.unwrap().unwrap(), "text");
+    assert_eq!(get(&client, "entry").await.unwrap().unwrap(), text);
 
     rot(0..5).await;
     client.change(members(3..8)).await.unwrap();
     cluster.set([3, 4], State::Down);
     assert!(matches!(get(&client, "entry").await, Err(Error::Unreadable { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_entry_is_read_from_memory_and_a_scrub_still_finds_its_rot() {
+    let cluster = Cluster::new(5).await;
+    let client = cluster.client();
+    let rot = async |disks: std::ops::Range<usize>| {
+        settle().await;
+        for disk in &cluster.disks[disks] {
+            put(&*disk.files, &disk.entries().await[0], "rot").await.unwrap();
+        }
+    };
+    for text in ["one", "two"] {
+        put(&client, "entry", text).await.unwrap();
+        rot(0..5).await;
+        assert_eq!(get(&client, "entry").await.unwrap().unwrap(), text);
+    }
+    cluster.disks.iter().for_each(|disk| disk.restart());
+    assert!(matches!(get(&client, "entry").await, Err(Error::Unreadable { .. })));
+
+    put(&client, "entry", "new").await.unwrap();
+    rot(0..4).await;
+    assert_eq!(client.scrub().await.unwrap().copied, 1);
+    cluster.disks.iter().for_each(|disk| disk.restart());
+    cluster.set([3, 4], State::Down);
+    assert_eq!(get(&client, "entry").await.unwrap().unwrap(), "new");
 }
 
 #[tokio::test(start_paused = true)]

@@ -102,11 +102,9 @@ impl CellWitness {
     }
 
     async fn imprints_in(&self, place: Place, name: &str) -> tessera_objects::Result<Vec<Bytes>> {
-        let mut values = Vec::new();
-        for imprint in self.places.markers(place, IMPRINTS).list().await? {
-            if let Some((_, value)) = imprint.split_once('.').filter(|(of, _)| *of == name)
-                && let Ok(value) = hex::decode(value)
-            {
+        let (mut values, prefix) = (Vec::new(), format!("{name}."));
+        for imprint in self.places.markers(place, IMPRINTS).list_starting_with(&prefix).await? {
+            if let Some(Ok(value)) = imprint.strip_prefix(&prefix).map(hex::decode) {
                 values.push(value.into());
                 self.with_imprints(place, name, |known| known.insert(imprint));
             }
