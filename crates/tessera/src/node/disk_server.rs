@@ -35,7 +35,7 @@ use crate::settings::{DiskServer, file};
 
 /// A disk that takes longer to open is served later, and holds up no other.
 const LOAD_TIME: Duration = Duration::from_secs(10);
-/// The pause between looks for the store grows from the one to the other, since each connects to all of etcd.
+/// The pause between looks for the store grows from the one to the other, since one that fails connects to all of etcd.
 const STORE_POLL: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(3));
 /// When every disk has been failing for this long, the store may have been replaced.
 const REOPEN_PAUSE: Duration = Duration::from_secs(2);
@@ -215,9 +215,9 @@ async fn wait_for_store(
     etcd: Option<&EtcdSettings>,
     bays: &[Arc<Bay>],
 ) -> (Metadata, Identity) {
-    let (mut last_cause, began) = (String::new(), Instant::now());
+    let (mut last_cause, began, mut empty) = (String::new(), Instant::now(), None);
     loop {
-        let cause = match open_store(settings, etcd, bays).await {
+        let cause = match open_store(settings, etcd, bays, &mut empty).await {
             Ok(Some(store)) => return store,
             Ok(None) => "there is no store yet; `tessera init` makes one".to_owned(),
             Err(error) => error.to_string(),
@@ -230,21 +230,28 @@ async fn wait_for_store(
 }
 
 /// It never makes one. Unlike a node, it joins a store that is still taking the cells over, since that may
-/// have to copy a pack.
+/// have to copy a pack. An etcd that answers, but is still `empty`, is kept for the next look.
 async fn open_store(
     settings: &DiskServer,
     etcd: Option<&EtcdSettings>,
     bays: &[Arc<Bay>],
+    empty: &mut Option<Arc<dyn Engine>>,
 ) -> Result<Option<(Metadata, Identity)>> {
     let file = settings.data.join(METADATA);
     let (engine, usual): (Arc<dyn Engine>, _) = match etcd {
-        Some(etcd) => (EtcdEngine::connect(etcd.clone()).await?, CLUSTER_PARTITIONS),
+        Some(etcd) => match empty.take() {
+            Some(engine) => (engine, CLUSTER_PARTITIONS),
+            None => (EtcdEngine::connect(etcd.clone()).await?, CLUSTER_PARTITIONS),
+        },
         None if file.exists() => (Arc::new(SqliteEngine::open(&file)?), EMBEDDED_PARTITIONS),
         None => return Ok(None),
     };
     let partitions = settings.partitions.unwrap_or(usual);
     let stored = Metadata::new(engine.clone(), partitions).stored_identity().await?;
-    let Some(identity) = stored else { return Ok(None) };
+    let Some(identity) = stored else {
+        *empty = etcd.map(|_| engine);
+        return Ok(None);
+    };
     let refusal = match Metadata::open(engine.clone(), partitions).await {
         Ok(store) if etcd.is_some() => return Ok(Some(store)),
         // After one mark in a copy, the original would be older than the disk.
