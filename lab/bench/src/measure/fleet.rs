@@ -1,4 +1,4 @@
-//! Many complete nodes on one machine: how they start together, and what they cost while idle.
+//! Many complete nodes on one machine: how they start and restart together, and what they cost while idle.
 //!
 //! Each is a gateway that steers and a worker, in front of a legacy hub, on guarded etcd. A call is
 //! one request to one etcd member, so a read that asks three members counts three times.
@@ -32,6 +32,14 @@ const PAGES: [(&str, &str); 4] = [
     ("list of nodes, s", "/api/nodes"),
     ("migration status, s", "/api/migration"),
     ("metrics, s", "/metrics"),
+];
+
+/// What the restart of all nodes costs the disk server that it costs most.
+const LOGS_USE: [&str; 4] = [
+    "calls to a disk of the logs",
+    "connections that it gained",
+    "kB that it read from its disk",
+    "kB that it wrote there",
 ];
 
 #[derive(Debug, clap::Args)]
@@ -84,7 +92,7 @@ pub(super) async fn run(args: Args) -> Result<Table> {
     let began = Instant::now();
     let launch = |number| site.launch(folder.path(), number);
     let disk_servers = (0..args.disks).map(|number| site.launch_disk_server(folder.path(), number));
-    let disk_servers: Vec<_> = disk_servers.collect::<Result<_>>()?;
+    let disk_servers: Vec<Node> = disk_servers.collect::<Result<_>>()?;
     let mut nodes: Vec<_> = (0..args.nodes).map(launch).collect::<Result<_>>()?;
     let ready = count_until(&nodes, args.patience, |node| site.is_ready(node)).await;
     table.add(&case, "nodes that became ready", ready as f64).at_least(args.nodes as f64);
@@ -117,7 +125,7 @@ pub(super) async fn run(args: Args) -> Result<Table> {
     sleep(SETTLING).await;
     let count = nodes.len() as f64;
     let mut processes = Vec::from_iter(nodes.iter().map(|it| (TESSERA.into(), it.process.pid())));
-    processes.extend(disk_servers.iter().map(|it| (DISK.into(), it.pid())));
+    processes.extend(disk_servers.iter().map(|it| (DISK.into(), it.process.pid())));
     let members = site.cluster.describe().processes.into_iter();
     processes.extend(members.filter_map(|member| Some((member.role, member.pid?))));
     let (calls, used) = Processes(processes).meter(site.calls_each_second(args.idle)).await;
@@ -137,6 +145,22 @@ pub(super) async fn run(args: Args) -> Result<Table> {
         let answer = timeout(args.patience, site.get(&nodes[0], path)).await;
         let seconds = if matches!(answer, Ok(Ok(_))) { began.elapsed() } else { args.patience };
         table.add(&case, name, seconds.as_secs_f64()).at_most(1.0);
+    }
+
+    nodes.iter_mut().for_each(|node| node.process.kill());
+    let (before, began) = (site.logs_use(&disk_servers).await?, Instant::now());
+    let nodes: Vec<_> = (0..nodes.len()).map(launch).collect::<Result<_>>()?;
+    let ready = count_until(&nodes, args.patience, |node| site.is_ready(node)).await;
+    table.add(&case, "nodes that became ready again", ready as f64).at_least(count);
+    table.add(&case, "until then again, s", began.elapsed().as_secs_f64());
+    if args.disks > 0 {
+        sleep(SETTLING).await;
+        let after = site.logs_use(&disk_servers).await?;
+        for (place, name) in LOGS_USE.iter().enumerate() {
+            let each =
+                after.iter().zip(&before).map(|(after, before)| after[place] - before[place]);
+            table.add(&case, name, each.fold(0.0, f64::max));
+        }
     }
     Ok(table)
 }
@@ -189,16 +213,34 @@ impl Site {
         Ok(launch.args(["-c", &cores]).arg(binary("tessera")?).envs(DiskServers::KEYS))
     }
 
-    fn launch_disk_server(&self, folder: &Path, number: usize) -> Result<Process> {
+    fn launch_disk_server(&self, folder: &Path, number: usize) -> Result<Node> {
         let name = format!("disk-{number:04}");
         std::fs::create_dir(folder.join(&name))?;
-        self.on_machine(folder, &name, number)?
-            .args(["disk", "serve", "--machine", &name, "--listen", &free_address()?.to_string()])
-            .args(["--log", "warn"])
+        let (url, admin) = (free_address()?.to_string(), free_address()?);
+        let process = self
+            .on_machine(folder, &name, number)?
+            .args(["disk", "serve", "--machine", &name, "--listen", &url])
+            .args(["--admin-listen", &admin.to_string(), "--log", "warn"])
             .args(self.config.arguments())
             .arg("--disk")
             .arg(folder.join(&name))
-            .spawn()
+            .spawn()?;
+        Ok(Node { process, url, admin_url: format!("http://{admin}") })
+    }
+
+    /// The figures of [`LOGS_USE`] for each disk server, since it started.
+    async fn logs_use(&self, disk_servers: &[Node]) -> Result<Vec<[f64; LOGS_USE.len()]>> {
+        let of_server = async |server: &Node| {
+            let metrics = self.get(server, "/metrics").await?;
+            let io = std::fs::read_to_string(format!("/proc/{}/io", server.process.pid()))?;
+            Ok([
+                values(&metrics, "tessera_disk_server_calls_total{call=\"ask_place\"").sum(),
+                values(&metrics, "tessera_disk_server_connections").sum(),
+                values(&io, "read_bytes").sum::<f64>() / 1e3,
+                values(&io, "write_bytes").sum::<f64>() / 1e3,
+            ])
+        };
+        stream::iter(disk_servers).then(of_server).try_collect().await
     }
 
     fn launch(&self, folder: &Path, number: usize) -> Result<Node> {
