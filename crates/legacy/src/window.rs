@@ -114,7 +114,7 @@ impl Window {
     }
 
     /// Waits for a place.
-    pub(crate) async fn turn(self: &Arc<Self>) -> Turn {
+    pub async fn turn(self: &Arc<Self>) -> Turn {
         let _first_in_the_queue = self.queue.lock().await;
         loop {
             let taken = self.state.lock().take_place(Instant::now());

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use lab_data::{Overlap, Recipe};
 use lab_simulation::costs::{
-    Call, Cost, MIGRATED_FILES, Protocol, Pull, Service, Trips, count_calls, count_trips,
-    count_with_tokens, throughput, time_to_full_speed, time_with_the_last_worker,
+    Call, Cost, MIGRATED_FILES, Protocol, Pull, Service, Trips, count_calls,
+    count_trials_of_a_new_token, count_trips, count_with_tokens, throughput, time_to_full_speed,
+    time_with_the_last_worker,
 };
 
 #[test]
@@ -117,6 +118,13 @@ fn a_switch_a_pull_and_a_new_token_cost_the_same_beside_many_tokens() {
     let trials = many.sweep.count(|call| call.service == Service::Legacy);
     let pages = many.sweep.count(|call| call.what.starts_with("scan migration-untried-token/"));
     assert_eq!((trials, pages, calls(&many.sweep)), (601, 4, 605), "{}", many.sweep);
+}
+
+#[test]
+fn a_new_tokens_trials_give_way_to_the_users_of_a_slow_hub() {
+    assert_eq!(count_trials_of_a_new_token(200, false), [200, 200]);
+    let [at_first, in_all] = count_trials_of_a_new_token(200, true);
+    assert!(at_first <= 60 && in_all == 200, "{at_first} and {in_all}");
 }
 
 #[test]

@@ -19,6 +19,7 @@ use tessera_accounts::{
     Access, Caller, KnownScopes, MOST_UNTRIED, ProbeResults, Token, TokenId, UnverifiedScope,
 };
 use tessera_catalog::{Authority, Repository, RepositoryName};
+use tessera_legacy::Turn;
 use tessera_runtime::ErrorKind;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -58,11 +59,14 @@ pub(crate) struct Rounds {
     latest: Mutex<Cache<TokenId, Round>>,
     /// For the trials of all rounds, after each owner's first few.
     turns: Semaphore,
+    /// Only one of those waits for the hub at a time, so that no token's examination has many ahead of it.
+    line: tokio::sync::Mutex<()>,
 }
 
 impl Default for Rounds {
     fn default() -> Self {
-        Self { latest: Cache::new(CACHED_ITEMS).into(), turns: Semaphore::new(TRIALS_AT_ONCE) }
+        let (latest, turns) = (Cache::new(CACHED_ITEMS).into(), Semaphore::new(TRIALS_AT_ONCE));
+        Self { latest, turns, line: Default::default() }
     }
 }
 
@@ -115,7 +119,7 @@ impl TokenRights {
         self.make_trials(id, secret, true).await
     }
 
-    /// Unless it `is_paced` as a worker's job, it keeps to the operator's limit on requests by itself.
+    /// Unless it `is_paced` as a worker's job, it paces itself.
     async fn make_trials(&self, id: TokenId, secret: &str, is_paced: bool) -> Result<()> {
         let Some(token) = Box::pin(self.after_second_looks(id)).await? else { return Ok(()) };
         let Some(untried) = token.untried() else { return Ok(()) };
@@ -171,7 +175,7 @@ impl TokenRights {
                 // A small owner's token must not wait behind those of a large one.
                 Some(access) if !is_paced && number >= TRIALS_AT_ONCE => {
                     let _turn = self.rounds.turns.acquire().await;
-                    self.pacer.rates.admit_request().await;
+                    let _place = self.until_the_hub_has_time().await;
                     self.try_in_time(secret, &repository, access).await
                 }
                 Some(access) => self.try_in_time(secret, &repository, access).await,
@@ -211,6 +215,14 @@ impl TokenRights {
         let has_shown_nothing = best == Some(None) && untried.limit(owner, None) < wanted;
         let is_all = is_all && !has_shown_nothing;
         Ok((ProbeResults { owner: owner.to_owned(), shown, is_all }, outcome))
+    }
+
+    /// Keeps one trial to the operator's limit and to the hub's speed. New tokens times their owners' repositories
+    /// can be far more than users' own requests. The wait does not count towards the trial's timeout.
+    async fn until_the_hub_has_time(&self) -> Turn {
+        let _next_in_line = self.rounds.line.lock().await;
+        self.pacer.rates.admit_request().await;
+        self.window.turn().await
     }
 
     /// The owner's repositories in which a token is to be tried now, or needs no trial any more.

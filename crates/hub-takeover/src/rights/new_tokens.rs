@@ -27,7 +27,8 @@ use crate::{CACHED_ITEMS, Result};
 const MAX_WAITING: usize = 4096;
 /// Few, because they share a window with the migration, and anyone can show a made-up token.
 const EXAMINED_AT_ONCE: usize = 4;
-/// How long a gateway leaves a token to another that has begun to examine it.
+/// How long a gateway leaves a token to another that has begun to examine it. With more workers each node's
+/// window is smaller and an examination longer, so this counts once for each eight of them, up to five times.
 const HEAD_START: Duration = Duration::from_secs(2);
 /// The pauses between the examinations of a token that has been let in. They add up to 17 minutes.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
@@ -174,7 +175,7 @@ impl TokenRights {
             return Ok(());
         }
         if !self.examine_in_turn(secret, true).await? {
-            sleep(HEAD_START).await;
+            sleep(HEAD_START * (self.queue.worker_count() / 8).clamp(1, 5)).await;
             self.examine_in_turn(secret, false).await?;
         }
         Ok(())

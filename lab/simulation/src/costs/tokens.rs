@@ -92,3 +92,47 @@ async fn migrate_and_pull(tokens: usize) -> Result<TokenCosts> {
         new_token: pull(&format!("{USER_TOKEN}_new")).await?,
     })
 }
+
+/// How many trials a new token gets in its first ten seconds and in all, if its owner has so many switched
+/// `repositories`. Its gateway sees users' reads of the legacy hub become slow meanwhile, if the hub `is_slow`.
+pub fn count_trials_of_a_new_token(repositories: usize, is_slow: bool) -> [usize; 2] {
+    let (runtime, _simulation) = enter(1, None);
+    runtime.block_on(show_a_new_token(repositories, is_slow)).expect("there are no faults")
+}
+
+async fn show_a_new_token(repositories: usize, is_slow: bool) -> Result<[usize; 2]> {
+    let log = Arc::new(CallLog::default());
+    let world = World::counting_calls(log.clone());
+    world.put_in_front_of_legacy_hub(Settings::default());
+    for number in 0..repositories {
+        let name = RepositoryName::new(Kind::Model, "ada", &format!("model-{number}"))?;
+        seed(&world, &name, std::iter::empty())?;
+    }
+    let worker = Node::start(&world, "worker");
+    worker.migration().start(&Selection::default(), Goal::Switch).await?;
+    timeout(REST, worker.migration().work()).await.ok();
+
+    let gateway = Node::start(&world, "gateway");
+    gateway.migration().set_workers(70);
+    let read_for = async |time: Duration, milliseconds| {
+        let reading = async {
+            loop {
+                gateway.migration().note_round_trip(Duration::from_millis(milliseconds));
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(time, reading).await.ok();
+    };
+    read_for(Duration::from_secs(1), 10).await;
+    log.take();
+    let secret = format!("{USER_TOKEN}_new");
+    let (shown, ()) = tokio::join!(
+        gateway.hub.authenticate(Some(&secret)),
+        read_for(Duration::from_secs(10), if is_slow { 1000 } else { 10 })
+    );
+    shown?;
+    let trials = || log.take().count(|call| call.what.starts_with("legacy allows"));
+    let at_first = trials();
+    sleep(REST).await;
+    Ok([at_first, at_first + trials()])
+}
