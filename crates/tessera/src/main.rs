@@ -22,7 +22,7 @@ use crate::output::Output;
 
 /// Chunks are allocated on one thread and freed on another, which the system allocator does badly.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tessera_allocator::Allocator = tessera_allocator::Allocator;
 
 /// Enough to keep a disk busy. Each keeps memory of its own, so the usual 512 would be dear.
 const BLOCKING_THREADS: usize = 64;

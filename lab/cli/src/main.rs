@@ -7,7 +7,7 @@ use clap::Parser;
 /// The system's allocator returns large buffers to the kernel, and the page faults that follow
 /// would be much of what generating load costs.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tessera_allocator::Allocator = tessera_allocator::Allocator;
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {

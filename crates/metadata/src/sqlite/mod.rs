@@ -15,10 +15,12 @@ mod format;
 mod permissions;
 mod readers;
 mod runs;
+mod tuning;
 mod turns;
 mod versions;
 
 use std::convert::Infallible;
+use std::ffi::CStr;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -31,7 +33,9 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE as KEEP_LOG;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, TransactionBehavior, params};
+use rusqlite::{
+    Connection, ErrorCode, OpenFlags, OptionalExtension, Row, TransactionBehavior, params,
+};
 use tessera_runtime::Reserve;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -115,7 +119,7 @@ impl SqliteEngine {
             tally.clear().map_err(io_error)?;
         }
         permissions::make_private(&path).map_err(io_error)?;
-        let writer = connect(&path).map_err(sqlite_error)?;
+        let writer = connect_through(tuning::WRITERS_FILES, &path).map_err(sqlite_error)?;
         let lost = prepare(&writer, tally.get()).map_err(sqlite_error)?;
         if lost > 0 {
             return Err(Error::LostCommits { lost, tally: tally_path.display().to_string() });
@@ -295,7 +299,12 @@ impl Engine for SqliteEngine {
 }
 
 fn connect(path: &Path) -> rusqlite::Result<Connection> {
-    let mut connection = Connection::open(path)?;
+    connect_through(tuning::USUAL_FILES, path)
+}
+
+fn connect_through(files: &CStr, path: &Path) -> rusqlite::Result<Connection> {
+    tuning::apply();
+    let mut connection = Connection::open_with_flags_and_vfs(path, OpenFlags::default(), files)?;
     connection.busy_handler(Some(turns::wait))?;
     connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 67108864;")?;
     Ok(connection)

@@ -1,6 +1,6 @@
 //! What a node asks of its operating system: logs, open files, pages and signals.
 
-use std::ffi::{c_int, c_long};
+use std::ffi::c_int;
 use std::io::IsTerminal;
 
 use anyhow::Result;
@@ -57,7 +57,7 @@ pub(super) fn make_room_for_files(count: u32) {
 
 /// Makes the arena for bytes that are cached, fetched or packed. Only it may have huge pages.
 pub(super) fn arrange_memory(limits: &Limits) {
-    keep_freed_memory();
+    tessera_allocator::Allocator::keep_freed_memory();
     #[cfg(target_env = "gnu")]
     grow_system_heaps_at_once();
     let arena_bytes = limits.cache_memory + limits.read_memory + limits.upload_memory;
@@ -79,18 +79,6 @@ fn decline_unasked_huge_pages() {
     {
         tracing::warn!(%error, "cannot decline huge pages, so memory may exceed its limits");
     }
-}
-
-/// By default the allocator gives the kernel its free pages every second, and the buffers into which
-/// bodies are read must then be faulted and cleared again.
-#[allow(unsafe_code, reason = "the allocator's crate does not pass this option on")]
-fn keep_freed_memory() {
-    /// `mi_option_purge_delay` in mimalloc.h, where the numbers are stable.
-    const PURGE_DELAY_MS: c_int = 15;
-    unsafe extern "C" {
-        safe fn mi_option_set_default(option: c_int, value: c_long);
-    }
-    mi_option_set_default(PURGE_DELAY_MS, 10_000);
 }
 
 /// SQLite uses the system's allocator, which by default calls `mprotect` for each page that it adds.
