@@ -101,6 +101,17 @@ def missed_plants(entries):
     return len(PLANTS), [plant.__name__ for plant, promise in PLANTS.items() if (promise, lines.get(plant)) not in caught]
 
 
+# An act fails if its record has no answer that one of these could falsify.
+NEEDED = {"losses": ["a struck disk fails a read", "an amount of P119 is wrong", "a drain fails"],
+          "impostors": ["a struck disk fails a read", "an amount of P120 is wrong"],
+          "absentees": ["a disk brings a purged file back", "an amount of P121 is wrong"],
+          "locks": ["a disk server starts without a key", "an amount of P122 is wrong"],
+          "shortages": ["a file vanishes", "an amount of P123 is wrong"],
+          "zones": ["a struck disk fails a read", "an amount of P122 is wrong", "an amount of P128 is wrong"],
+          "pushes": ["a mirror lacks a branch", "an amount of P124 is wrong", "an export lacks a file"],
+          "teams": ["git shows a ref's first value", "a clone lacks a commit", "a clone has a wrong file", "an export lacks a commit", "git pushes what is forbidden"]}
+
+
 def missed_plants_in_act(entries):
     """The same for the ledger. An act is given those plants for which it has an answer to falsify."""
     # The oldest file that nobody tried to remove is the one whose loss nothing can excuse.
@@ -136,6 +147,11 @@ def missed_plants_in_act(entries):
               "a key goes back": ("key-read", lambda e: ok(e) and e["key"] == first_key.get("key"), dict(s3_etag=first_key.get("s3_etag"))),
               "a commit id changes its meaning": ("key-resolve", lambda e: ok(e) and e["rev"] != "main" and (e["commit"], e["key"]) in shown, dict(value="0" * 64)),
               "git shows a ref's first value": ("key-list", lambda e: ok(e) and e.get("tool") and first_ref.get("key") in e["watched"], first_listing),
+              "a mirror lacks a branch": ("key-list", lambda e: ok(e) and any(key.endswith(" refs/heads/main") for key, _ in e["found"]),
+                                          lambda e: dict(found=[it for it in e["found"] if not it[0].endswith(" refs/heads/main")])),
+              "git pushes what is forbidden": ("attempt", lambda e: e["forbidden"] and not ok(e) and "push" in e.get("words", ()), dict(status=200)),
+              "a drain fails": ("command", lambda e: e["words"][:2] == ["disks", "drain"] and e.get("expect") == e["exit"], dict(exit=1)),
+              "a disk server starts without a key": ("command", lambda e: e["words"][:2] == ["disk", "serve"] and e.get("expect") == e["exit"], dict(exit=0)),
               "a clone lacks a commit": ("clone", ok, lambda e: dict(log=e["log"][:-1], files={path: it for path, it in e["files"].items() if path != e["log"][-1][1]})),
               "a clone has a wrong file": ("clone", ok, lambda e: dict(files={**e["files"], min(e["files"]): "0" * 64})),
               "an export lacks a commit": ("clone", lambda e: ok(e) and e["promise"] == "P125", lambda e: dict(log=e["log"][:-1])),
@@ -144,10 +160,11 @@ def missed_plants_in_act(entries):
               **{f"an amount of {promise} is wrong": ("amount", lambda e, promise=promise: e["promise"] == promise, dict(found=-1))
                  for promise in {e["promise"] for e in entries if e["op"] == "amount"}},
               "a command ends otherwise": ("command", lambda e: e.get("expect") == e["exit"], dict(exit=99))}
-    planted, missed = 0, []
+    planted, missed = set(), []
     for name, (op, test, change) in plants.items():
         if entry := next((e for e in reversed(entries) if e["op"] == op and test(e)), None):
             falsified = [{**e, **(change(e) if callable(change) else change)} if e is entry else e for e in entries]
-            planted += 1
+            planted.add(name)
             missed += [name] * all(e["line"] != entry["line"] for _, _, e in Ledger(falsified).broken)
-    return planted, missed
+    needed = {name for e in entries if e["op"] == "run" for name in NEEDED.get(e["name"], ())}
+    return len(planted | needed), missed + sorted(needed - planted)
