@@ -56,6 +56,7 @@ LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 ans
          "locks": {"P122 saved files read": 100, "P122 amounts judged": 8, "P122 runs of disk serve judged": 2},
          "shortages": {"P123 saved files read": 30, "P123 amounts judged": 3, "refusals that were fair": 3},
          "zones": {"P128 saved files read": 300, "P128 amounts judged": 4, "P122 amounts judged": 1},
+         "keepers": {"P129 pulls that ended well": 300, "P129 amounts judged": 1, "acknowledged purge": 3},
          "space": {"P36 amounts judged": 4, "P36 saved files read": 10}}
 
 

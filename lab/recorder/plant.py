@@ -108,6 +108,7 @@ NEEDED = {"losses": ["a struck disk fails a read", "an amount of P119 is wrong",
           "locks": ["a disk server starts without a key", "an amount of P122 is wrong"],
           "shortages": ["a file vanishes", "an amount of P123 is wrong"],
           "zones": ["a struck disk fails a read", "an amount of P122 is wrong", "an amount of P128 is wrong"],
+          "keepers": ["a keeper's byte is wrong", "a struck keeper fails a pull elsewhere", "an amount of P129 is wrong"],
           "pushes": ["a mirror lacks a branch", "an amount of P124 is wrong", "an export lacks a file"],
           "teams": ["git shows a ref's first value", "a clone lacks a commit", "a clone has a wrong file", "an export lacks a commit", "git pushes what is forbidden"]}
 
@@ -128,9 +129,13 @@ def missed_plants_in_act(entries):
     repeated = {(e["identity"], e["etag"]) for e in entries if e["op"] == "purge" and ok(e) and since < e["t0"] < restores[-1]["t0"]} if since < math.inf else set()
     repeated -= {thing for e in entries if e.get("t1", 0) > since for thing, state in effects(e) if state == THERE}
     faults = [e for e in entries if e["op"] == "fault"]
+    run = next((e for e in entries if e["op"] == "run"), {})
+    def struck_during(e):
+        return [f["target"] for f in faults if f["t0"] - SLACK < e["t1"] and e["t0"] < f["t1"] + SLACK]
     def only_disks_struck(e):
-        targets = [f["target"] for f in faults if f["t0"] - SLACK < e["t1"] and e["t0"] < f["t1"] + SLACK]
-        return targets and all(target.startswith("disk") for target in targets)
+        return struck_during(e) and all(target.startswith("disk") for target in struck_during(e))
+    def only_other_nodes_struck(e):
+        return struck_during(e) and all(target in run["nodes"] and run["nodes"][target] not in e["ports"] for target in struck_during(e))
     first_ref = next((e for e in entries if e["op"] == "key-write" and ok(e) and e["key"].endswith(" main")), {})
     first_listing = dict(found=[(first_ref.get("key"), first_ref.get("s3_etag"))])
     plants = {"a restore serves what was purged": ("read", lambda e: e["status"] == 404 and (e["identity"], e["etag"]) in repeated and e["t0"] > restores[-1]["t1"],
@@ -143,6 +148,8 @@ def missed_plants_in_act(entries):
               "an answer changes": ("answer", lambda e: ok(e) and e["moment"].startswith("after"), dict(value="another")),
               "a forbidden request passes": ("attempt", lambda e: e["forbidden"] and not ok(e), dict(status=200)),
               "a pull ends well on wrong bytes": ("pull", lambda e: ok(e) and e["is_spoilt"], dict(whole=True, digest="0" * 64)),
+              "a keeper's byte is wrong": ("pull", lambda e: ok(e) and e["promise"] == "P129", dict(digest="0" * 64)),
+              "a struck keeper fails a pull elsewhere": ("pull", lambda e: ok(e) and e["promise"] == "P129" and only_other_nodes_struck(e), dict(status=503)),
               "a key's byte is wrong": ("key-read", lambda e: "digest" in e, dict(digest="0" * 64)),
               "a key goes back": ("key-read", lambda e: ok(e) and e["key"] == first_key.get("key"), dict(s3_etag=first_key.get("s3_etag"))),
               "a commit id changes its meaning": ("key-resolve", lambda e: ok(e) and e["rev"] != "main" and (e["commit"], e["key"]) in shown, dict(value="0" * 64)),
@@ -166,5 +173,5 @@ def missed_plants_in_act(entries):
             falsified = [{**e, **(change(e) if callable(change) else change)} if e is entry else e for e in entries]
             planted.add(name)
             missed += [name] * all(e["line"] != entry["line"] for _, _, e in Ledger(falsified).broken)
-    needed = {name for e in entries if e["op"] == "run" for name in NEEDED.get(e["name"], ())}
+    needed = set(NEEDED.get(run.get("name"), ()))
     return len(planted | needed), missed + sorted(needed - planted)
