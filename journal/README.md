@@ -162,6 +162,6 @@ The testers and reviewers that these pages name are models.
 | | [Taking migration out from under the hub](structure.md) | That 490 methods in one cycle need a redesign. |
 | | [Seams](seams.md) | |
 | | [Checking own disks from outside](own-disks-checks.md) | That stopping the nodes stops all writes. |
-| | [Every run of the fault tests](fault-runs.md), [why no long copy was seen to resume](resumed-copies-under-load.md) | |
+| | [Every run of the fault tests](fault-runs.md), [the check of release 0.4](release-0.4-check.md), [why no long copy was seen to resume](resumed-copies-under-load.md) | |
 | | [Bugs that were said to have no fix](no-fix.md) | That nothing can be done if two cases look alike. |
 | | [Every bug that was found](bugs.md) | |

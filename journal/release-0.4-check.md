@@ -1,0 +1,83 @@
+# The check of release 0.4
+
+The tester was a model that had written none of the product's code. All builds were optimised, but for `0ec98d25`, from which the upgrades began.
+The machine's 32 cores had a load of 30 to 330 from other work. Every seed was new, and every run is here. Earlier ones are in [the list of fault runs](fault-runs.md).
+
+The recorder ran 65 acts, with 761,191 requests and 720 faults. Of those acts, 30 passed, 32 failed as known, and 3 failed otherwise.
+**No run lost a file or gave a wrong answer.**
+
+## The recorder
+
+An act that *failed as known* had only the breaches that [the known issues](../docs/known-issues.md) own to: a purge before the switch, a resume after an overwrite, or a token's hidden limit.
+Each number below is an act's seed. An asterisk marks an act that began on `0ec98d25`.
+
+| Commit | Store | Passed | Failed as known | Failed |
+|---|---|---|---|---|
+| `a869d76b` | Ceph | `restores` 890818213, `teams` 211018469, `members` 978417049, `buckets` 848575387, `takeover` 177977954, `prunes` 645558047, `undeletes` 825480873, `mistakes` 974931258, `full` 385162345, `space` 768905559, `rejoins` 903343463, `addresses` 356190045, `refusals` 501996771, `attacks` 274455615, `crowds` 578175204, `memory` 111669537, `markers` 934176943 | `power` 347980974, `pushes` 32240878, `load` 279120805, `damage` 185374678, `cuts` 185434143, `renames` 542198662, `parts` 16996469, `resumes` 197853277, `names` 987411645, `regroups` 428202539, `rights` 961911780, `readings` 892529070, `lies` 695852269, `rescues` 359284628, `splits` 100531068, `oddities` 60374422, `newcomers` 794990176, `copies` 177630324 |  |
+| `a869d76b` | Own disks | `losses` 686559437, `impostors` 969112206, `absentees` 167325471, `locks` 976562022, `shortages` 298356884, `teams` 253273445 | `load` 853725728, `pushes` 979206397 | `zones` 517811578 |
+| `89ff5549` | Own disks |  |  | `keepers` 860599021 |
+| `39c9a151` | Ceph |  | `upgrade`\* 434597579, `mixed`\* 74587154, `regroups`\* 540014628 |  |
+| `39c9a151` | Embedded |  | `mixed`\* 330899933, `upgrade`\* 70010526 |  |
+| `39c9a151` | Own disks | `impostors` 383570979, `mistakes` 223720920, `losses` 499166132, `crowds` 1667312, `restores` 173651483, `absentees` 260265798, `keepers` 692372478 | `power` 419594211, `damage` 956852065, `newcomers` 952519938, `resumes` 33984447, `rights` 851910072, `cuts` 465494075, `regroups` 506026898 | `keepers` 329277971 |
+
+### The runs that failed
+
+| Commit | Act | Seed | What happened | Verdict |
+|---|---|---|---|---|
+| `89ff5549` | `keepers` | 860599021 | It counted no bytes through keepers. | The new act asked for a metric by the wrong name. |
+| `a869d76b` | `zones` | 517811578 | Two purges got a 503 while disk servers turned TLS on. | A known refusal, which the act does not excuse. |
+| `39c9a151` | `keepers` | 329277971 | The same. | The same. |
+
+One more run of `keepers`, with the seed 5, was cut short on purpose to read the gateways' metrics.
+
+### What the recorder gained
+
+The promises of disks, git and export, P119 to P128, each had an act. Deltas are not in the store, so they have no promise. Three things were missing:
+
+- `pushes` had no planted wrong ref. That plant looked for a key and a field that only `teams` records, and a plant that found no answer to falsify was silently left out.
+  Now a mirror loses its main branch, and each act on disks or git fails unless the plants that it needs were planted.
+- No plant stood for a drain that fails, a disk server that starts without a key, or a forbidden `git push`.
+- No act made sure that reads went through keepers on own disks. `keepers` does, for the new P129, and counts those bytes.
+
+## The scripts of earlier bugs
+
+On `a869d76b`, 272 of the 281 held, with llama.cpp and Ollama on the path. None of the other nine shows a new loss, wrong answer or hole.
+
+| Script | Kind | Why |
+|---|---|---|
+| `dead_gateway_stale_cache` | No server can fix it | The client hears nothing from a dead gateway. |
+| `long_history_holds_readers` | A known delay | A rename held a download for 0.33 s at 600 commits, and for 1.55 s at 6,000. Its resume is fixed. |
+| `retried_folder_upload_undoes_commit` | A documented change | Its control repeats a commit under the same title, which is now refused. It holds with another title. |
+| `merged_log_entry_is_missed`, `undone_deletion_purges_later` | A documented change | A restore now repeats purges. Both hold with `--bring-back`. |
+| `config_passes_what_serve_refuses` | A documented change | It clears `TESSERA_CREATE_STORE`, and holds with it. |
+| `sha256_repository_stops_the_migration` | The script's flaw | Its two repositories are made in one second and share their first commit, so its proxy lengthens the ids of both. With a second between them it holds, in either order. Earlier reports wrongly called this a known limit. |
+| `restart_while_member_rejoins` | The script's flaw | A thread ended while it read `/proc`. It holds if it reads again. |
+| `read_only_cell_stops_collection` | The script's flaw | It counts markers as garbage. A second run left 32 objects, of which 14 were packs, where 21 are allowed. |
+
+## Git, the demonstrations and the upgrade
+
+| Commit | Check | Result |
+|---|---|---|
+| `a869d76b` | Git's acceptance script: plain, on the cluster, and with an export | 68 of 68, 68 of 68 and 69 of 69 |
+| `a869d76b` | `tessera-lab demo`, and the same with `--gitea`, which is what `cargo xtask demo` runs after its build | Both passed, in 41 and 72 s. |
+| `39c9a151` | The upgrade from `0ec98d25`, embedded and rolling | All 629 answers were the same at each step. |
+
+The upgrade's script reports 190 changes to the command line, since it reads `serve --help`, which now hides most settings. Each of those flags is still accepted.
+Only the users' `--token` is gone, and `--inspect-reused` takes only `true`.
+
+## A second reading
+
+| Change | Verdict |
+|---|---|
+| A short list of places proves no absence (`a869d76b`). | Right at each of its five uses. |
+| No store below level four is served (`da241918`). | Three tests went with the code that they tested. The refusal of a squash and a prune is now tested at level four. |
+| `--inspect-reused=false` is refused (`b69e2654`). | As strict. The benchmark now finds an old build's flags in `config --help`, which `0ec98d25` and the baseline both have. |
+| A test of rot in the logs has a longer entry (`23e4c5ae`). | As strict, since short entries have a test of their own. |
+
+New tests that draw seeds or use real sockets ran again and again on the loaded machine.
+
+| Tests | Runs | Failed |
+|---|---|---|
+| The three of a disk's load | 300 | 0 |
+| The six that choose disks for packs and reads | 426 | 0 |
+| The three of popular content | 85 | 0. In the 26 that were read, the nearest figure to its limit was a keeper's 73 MB, of 120. |
