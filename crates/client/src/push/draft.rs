@@ -30,6 +30,10 @@ impl Draft {
             .is_some_and(|(pack, term)| place == Place { pack: *pack, chunk: term.chunks.end })
     }
 
+    pub(super) fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.terms.iter().map(|(slot, _)| *slot)
+    }
+
     pub(super) fn is_fragmented(&self) -> bool {
         self.terms.last_chunk::<LATEST_TERMS>().is_some_and(|latest| {
             latest.iter().map(|(_, term)| term.chunks.len()).sum::<usize>()

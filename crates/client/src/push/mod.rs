@@ -2,13 +2,16 @@
 //!
 //! ```text
 //! reader   cuts and hashes a file, on several threads
+//! asking   asks the hub which of its chunks it has
 //! packer   looks each chunk up in the index, and sends those that are new as packs
 //! prefix   has the hub hash what has arrived of a large file
+//! sending  runs several packers, and states their files in shards
 //! journal  notes each pack that arrived, for the next push if this one is interrupted
 //! finished checks that nothing is still writing the files
 //! commit   moves the branch
 //! ```
 
+mod asking;
 mod commit;
 mod deletions;
 mod draft;
@@ -21,34 +24,22 @@ mod pieces;
 mod prefix;
 mod reader;
 mod selection;
+mod sending;
 mod shadowing;
 
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{OptionFuture, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
 use tessera_chunking::Sha256;
 use tessera_runtime::ErrorKind;
-use tessera_xet::{ListedFile, Shard};
 
 use self::commit::Change;
-use self::packer::{Packer, Upload};
-use self::prefix::Follower;
+use self::packer::Upload;
 use self::selection::LocalFile;
 use crate::chunk_api::ChunkApi;
 use crate::repository::from_top;
 use crate::{Client, Error, Filter, HEAD, Pattern, Repository, Result, Retry, Summary};
-
-/// One SHA-256 cannot use more than one core, so several files are read side by side.
-const FILES_AT_ONCE: usize = 4;
-/// Small files share a shard until it describes this much. One that has a prefix needs its own.
-const SHARD_BYTES: u64 = prefix::SMALLEST_FILE_BYTES;
-/// Each shard has a cost of its own, so they grow until all can be sent at once.
-const FILES_PER_SHARD: RangeInclusive<usize> = 64..=512;
 
 /// What to push, and where to.
 #[derive(Clone, Debug)]
@@ -213,16 +204,7 @@ impl Client {
             let api = ChunkApi::open(self, self.api_url(repository, &["xet-write-token", branch]))
                 .await?;
             let upload = Arc::new(Upload::new(self, api, repository, trust).await);
-            let listed = send_packs(&upload, files).await?;
-            let hashes =
-                listed.iter().map(|(file, _)| file.sha256.expect("the reader hashes it")).collect();
-            // A file that is unchanged is stated too: if the hub's copy is damaged, that heals it.
-            let shards = into_shards(listed, self.settings().streams);
-            let verdict = stream::iter(0..shards.len())
-                .map(|index| upload.api.send_shard(&shards[index].0, shards[index].1.as_deref()))
-                .buffer_unordered(self.settings().streams)
-                .try_collect::<()>()
-                .await;
+            let (hashes, verdict) = sending::send(&upload, files, self.settings().streams).await?;
             match verdict {
                 Err(error @ Error::Refused(_)) if trust != Trust::Nothing => {
                     upload.forget();
@@ -239,53 +221,4 @@ impl Client {
             }
         }
     }
-}
-
-/// A file or a shard, with the last prefix that the hub has given for it.
-type WithPrefix<T> = (T, Option<String>);
-
-/// Sends every new chunk of `files`, and describes each file by its terms.
-async fn send_packs(
-    upload: &Arc<Upload>,
-    files: &[LocalFile],
-) -> Result<Vec<WithPrefix<ListedFile>>> {
-    let next = AtomicUsize::new(0);
-    let lane = |_| async {
-        let (mut packer, mut drafts) = (Packer::new(upload.clone()), Vec::new());
-        loop {
-            let place = next.fetch_add(1, Relaxed);
-            let Some(file) = files.get(place) else { break };
-            drafts.push((place, packer.pack(file).await?));
-        }
-        packer.finish().await.map(|()| drafts)
-    };
-    let mut drafts: Vec<_> =
-        try_join_all((0..FILES_AT_ONCE).map(lane)).await?.into_iter().flatten().collect();
-    drafts.sort_by_key(|(place, _)| *place);
-    // Only now does every pack have a name, since a lane may use chunks in another's open pack.
-    let mut listed = Vec::new();
-    for (_, (draft, follower)) in drafts {
-        let prefix = OptionFuture::from(follower.map(Follower::finish)).await.flatten();
-        listed.push((upload.describe(draft), prefix));
-    }
-    Ok(listed)
-}
-
-fn into_shards(files: Vec<WithPrefix<ListedFile>>, streams: usize) -> Vec<WithPrefix<Shard>> {
-    let most_files = files.len().div_ceil(streams.max(1));
-    let most_files = most_files.clamp(*FILES_PER_SHARD.start(), *FILES_PER_SHARD.end());
-    let (mut shards, mut bytes) = (Vec::<WithPrefix<Shard>>::new(), 0);
-    for (file, prefix) in files {
-        bytes += file.bytes();
-        match shards.last_mut() {
-            Some((shard, _)) if bytes <= SHARD_BYTES && shard.files.len() < most_files => {
-                shard.files.push(file)
-            }
-            _ => {
-                bytes = file.bytes();
-                shards.push((Shard { files: vec![file], packs: Vec::new() }, prefix));
-            }
-        }
-    }
-    shards
 }

@@ -4,7 +4,6 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tessera_chunking::Hash;
 use tessera_formats::Frame;
@@ -15,30 +14,22 @@ use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
 use super::Trust;
+use super::asking::Asking;
 use super::draft::{Draft, SHORT_RUN};
 use super::index::{Index, Place, Slot};
 use super::journal::Journal;
 use super::pieces::PackLimit;
-use super::prefix::{self, Follower, HashStates};
-use super::reader::{Chunk, Reader};
-use super::selection::LocalFile;
+use super::prefix::{self, Follower};
+use super::reader::Chunk;
 use crate::chunk_api::ChunkApi;
 use crate::{Client, Repository, Result};
-
-/// The hub can be asked about a file's first chunk, and about one in this many of the others.
-const QUERY_ONE_IN: u64 = 1024;
-/// Unrelated files share a few chunks, such as one of zeros. A relative shares more of some block.
-const RELATIVE_SHARES_ONE_IN: usize = 8;
-/// The hub's guesses are the same for all files, and dear. So of those up to this length only the
-/// first asks for them. A longer one needs their later instalments.
-const SHORT_FILE_BYTES: u64 = 64 << 20;
 
 /// What the packers of one attempt at an upload share.
 pub(super) struct Upload {
     pub(super) api: ChunkApi,
     client: Client,
-    trust: Trust,
-    index: Mutex<Index>,
+    pub(super) trust: Trust,
+    pub(super) index: Mutex<Index>,
     journal: Option<Journal>,
     /// The packs that the files turned out to use.
     used: Mutex<HashSet<Hash>>,
@@ -48,7 +39,7 @@ pub(super) struct Upload {
     /// The packs that have been opened, and have not arrived yet.
     pub(super) on_their_way: watch::Sender<BTreeSet<Slot>>,
     /// The chunk with which a short file asked for the hub's guesses, once they are in the index.
-    first_asked: OnceCell<Hash>,
+    pub(super) first_asked: OnceCell<Hash>,
 }
 
 #[tessera_runtime::boxed]
@@ -89,6 +80,12 @@ impl Upload {
         let file = draft.finish(&self.index.lock());
         self.used.lock().extend(file.terms.iter().map(|term| term.pack));
         file
+    }
+
+    /// Returns once every pack that a file uses has arrived, whichever packer has it.
+    pub(super) async fn until_arrived(&self, draft: &Draft) {
+        let have_arrived = |unsent: &BTreeSet<_>| draft.slots().all(|it| !unsent.contains(&it));
+        self.on_their_way.subscribe().wait_for(have_arrived).await.expect("we hold the sender");
     }
 
     /// Whether this push, or one that was interrupted, has put the chunk in a pack.
@@ -160,15 +157,11 @@ impl Packer {
         Self { upload, open: None, sends: JoinSet::new() }
     }
 
-    pub(super) async fn pack(&mut self, file: &LocalFile) -> Result<(Draft, Option<Follower>)> {
-        let states = HashStates::default();
-        let (mut reader, mut draft) = (Reader::start(file, states.clone()), Draft::default());
+    pub(super) async fn pack(&mut self, mut file: Asking) -> Result<(Draft, Option<Follower>)> {
+        let mut draft = Draft::default();
         let follower = (file.size > prefix::SMALLEST_FILE_BYTES)
-            .then(|| Follower::start(self.upload.clone(), file.size, states));
-        let mut has_relative = self.upload.trust == Trust::Nothing;
-        while let Some(chunks) = reader.next().await {
-            self.ask_about(&chunks, draft.bytes == 0, file.size).await?;
-            has_relative = has_relative || self.look_for_relative(&chunks, draft.bytes).await?;
+            .then(|| Follower::start(self.upload.clone(), file.size, file.states.clone()));
+        while let Some(chunks) = file.next().await? {
             let mut placed = Vec::with_capacity(chunks.len());
             for (at, chunk) in chunks.iter().enumerate() {
                 let place = match self.find(&chunks[at..], &draft) {
@@ -183,7 +176,7 @@ impl Packer {
                 follower.add(placed);
             }
         }
-        draft.sha256 = Some(reader.finish().await?);
+        draft.sha256 = Some(file.finish().await?);
         Ok((draft, follower))
     }
 
@@ -194,64 +187,6 @@ impl Packer {
             sent.expect("sending does not panic")?;
         }
         Ok(())
-    }
-
-    async fn ask_about(&self, chunks: &[Chunk], is_start: bool, file_bytes: u64) -> Result<()> {
-        let upload = &self.upload;
-        let note =
-            |answer: Option<_>| answer.into_iter().for_each(|it| upload.index.lock().add_offer(it));
-        for (at, Chunk { hash, .. }) in chunks.iter().enumerate() {
-            let is_sampled = (is_start && at == 0) || hash.last_word().is_multiple_of(QUERY_ONE_IN);
-            if !is_sampled
-                || upload.trust == Trust::Nothing
-                || !self.is_worth_asking(hash, is_start)
-            {
-                continue;
-            }
-            let with_guesses = || upload.api.query(*hash).map_ok(note);
-            if file_bytes > SHORT_FILE_BYTES {
-                with_guesses().await?;
-                continue;
-            }
-            let first = upload.first_asked.get_or_try_init(|| with_guesses().map_ok(|()| *hash));
-            if first.await? != hash && self.is_worth_asking(hash, is_start) {
-                note(upload.api.query_exactly(*hash).await?);
-            }
-        }
-        Ok(())
-    }
-
-    /// Asks about the chunks near a file's start for which the hub keeps extra hints, until it has
-    /// offered some of this block. Returns whether it has.
-    ///
-    /// The usual questions come only every 64 MiB, so if the hub cannot guess what a file resembles,
-    /// that much would be sent for nothing.
-    async fn look_for_relative(&self, chunks: &[Chunk], mut offset: u64) -> Result<bool> {
-        let upload = &self.upload;
-        let has_relative = || {
-            let index = upload.index.lock();
-            let offered = chunks.iter().filter(|chunk| index.offered(&chunk.hash).is_some());
-            offered.count() > chunks.len() / RELATIVE_SHARES_ONE_IN
-        };
-        for Chunk { hash, bytes } in chunks {
-            let was_asked = offset == 0 || hash.last_word().is_multiple_of(QUERY_ONE_IN);
-            if hash.is_sampled_at(offset) && !was_asked && self.is_worth_asking(hash, false) {
-                if has_relative() {
-                    break;
-                }
-                if let Some(answer) = upload.api.query_exactly(*hash).await? {
-                    upload.index.lock().add_offer(answer);
-                }
-            }
-            offset += bytes.len() as u64;
-        }
-        Ok(has_relative())
-    }
-
-    /// A resumed push has sent its first chunk, but still needs the offer that came with it.
-    fn is_worth_asking(&self, chunk: &Hash, is_start_of_file: bool) -> bool {
-        let index = self.upload.index.lock();
-        index.offered(chunk).is_none() && (is_start_of_file || index.sent(chunk).is_none())
     }
 
     /// Where the first of `chunks` already is, unless it is better sent again.
@@ -287,7 +222,8 @@ impl Packer {
         Ok(place)
     }
 
-    async fn close_pack(&mut self) -> Result<()> {
+    /// Begins to send the open pack, if there is one.
+    pub(super) async fn close_pack(&mut self) -> Result<()> {
         let Some(mut pack) = self.open.take() else { return Ok(()) };
         pack.start_encoding();
         let upload = self.upload.clone();

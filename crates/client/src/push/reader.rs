@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::mpsc::sync_channel;
 use std::thread;
 
 use bytes::Bytes;
@@ -57,6 +57,16 @@ fn read(
     states: &HashStates,
 ) -> Result<Sha256> {
     let mut file = File::open(&local.source).map_err(Error::file(&local.source))?;
+    // Threads would take longer to start than one block takes to read.
+    if local.size <= BLOCK_BYTES {
+        let mut block = Buffer::new(local.size as usize);
+        let read = file.read_exact(&mut block);
+        local.check_unchanged()?;
+        read.map_err(Error::file(&local.source))?;
+        let block = block.freeze();
+        cut([block.clone()], local.size, blocks);
+        return Ok(Sha256::of(&block));
+    }
     let (to_hasher, for_hasher) = sync_channel::<Bytes>(BLOCKS_AHEAD);
     let (to_cutter, for_cutter) = sync_channel(BLOCKS_AHEAD);
     let (read, sha256) = thread::scope(|scope| {
@@ -89,7 +99,11 @@ fn read(
 }
 
 /// It ends early if nobody wants the chunks.
-fn cut(blocks: Receiver<Bytes>, mut left: u64, out: &mpsc::Sender<JoinHandle<Vec<Chunk>>>) {
+fn cut(
+    blocks: impl IntoIterator<Item = Bytes>,
+    mut left: u64,
+    out: &mpsc::Sender<JoinHandle<Vec<Chunk>>>,
+) {
     let mut chunker = Chunker::new();
     for block in blocks {
         let mut chunks = Vec::new();

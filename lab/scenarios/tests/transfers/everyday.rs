@@ -154,3 +154,21 @@ async fn a_large_file_is_hashed_while_it_is_pushed() -> Result<()> {
     desk.run("pull --to in").await?;
     desk.holds("in/model.bin", &file)
 }
+
+#[tokio::test]
+async fn many_small_files_go_in_batches_that_may_use_each_others_packs() -> Result<()> {
+    const FILES: u64 = 1100;
+    let desk = Desk::new().await?;
+    // Neighbours are alike, and are dealt to different packers.
+    let (path, bytes) = (|number| format!("{number:04}.bin"), |number| noise(number / 2, 3000));
+    (0..FILES).try_for_each(|it| desk.write(&format!("out/{}", path(it)), &bytes(it)))?;
+    desk.run("push out").await?;
+    let metrics = desk.deployment.operator.metrics().await?;
+    let is_of_packs =
+        |line: &&str| line.starts_with("tessera_http_requests_total") && line.contains("/xorbs/");
+    let counts = metrics.lines().filter(is_of_packs).filter_map(|line| line.rsplit(' ').next());
+    let packs = counts.map(str::parse::<u64>).sum::<Result<u64, _>>()?;
+    assert!((1..=8).contains(&packs), "{packs}");
+    desk.run("pull --to in").await?;
+    (0..FILES).try_for_each(|it| desk.holds(&format!("in/{}", path(it)), &bytes(it)))
+}
