@@ -99,6 +99,20 @@ The machines differ, so the columns show no gain or loss of the code. The target
 | A cold pull from four disks, over one disk's speed | 2.6 | 2.3 |
 | Peak MiB less the cached chunks, for a new large file | **515 to 701** | **565** by aws, **635** by `tessera`, and **525** on own disks |
 
+## Small files again
+
+A trace of the push showed four stages, one after another: 3,100 questions in four lanes, four packs, eight shards, and the commit. On a busy machine the packs took 0.6 s and the shards 1.4, and by then the cache had lost four fifths of their chunks.
+
+The client now asks about 32 files of up to 1 MiB at once, and starts no threads for a file of one block. Each lane closes its pack after 256 files, and their shard goes as soon as the packs that it names have arrived.
+In turn with the older build, on 32 cores under a load of 55, the push took 3.9, 3.7 and 2.1 s against 7.2, 7.0 and 2.8. The three changes were timed only together.
+With 30 ms between the client and the hub, the questions alone would have taken 23 s, and now take 3. That is arithmetic.
+
+Two other misses were looked at and left.
+
+- **The push with a tenth changed** sends three full packs, each of which spans 640 MB of the file and takes a second to store. The hub can hash only what has arrived, so closing just the first ones early gains nothing.
+  All would have to be halved. By the same arithmetic the fixed 1.6 s leaves a file of 10 GB at about a third of MinIO's time.
+- **Memory.** After a push of 2 GB, the arena had 392 MiB resident, the allocator's heap 212 and the program 43. Four packs with their read-backs explain the arena, and fewer would slow the push.
+
 ## What is left
 
 Two targets for speed are still missed, by 12 and 79%, and two more were met by 1% or less in that one run. No run had 10 GB. These are the next things to try.
