@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use reqwest::Response;
+use reqwest::header::CONNECTION;
 use tessera_cache::{Keepers, Span};
 use tessera_runtime::Timestamp;
 use tokio::time::{Instant, sleep, timeout};
@@ -86,9 +87,12 @@ impl Peers {
 
     async fn request(&self, peer: &Arc<Member>, span: &Span, query: &str) -> Option<Response> {
         let signed = self.signer.sign(PURPOSE, span, Timestamp::now() + SIGNED_FOR);
-        let request = self.send(self.http.get(format!("{}{PATH}/{signed}{query}", peer.url)));
+        let mut request = self.http.get(format!("{}{PATH}/{signed}{query}", peer.url));
+        if !self.members.stays_connected_to(peer) {
+            request = request.header(CONNECTION, "close");
+        }
         let began = Instant::now();
-        let response = timeout(HEADERS_WITHIN, request).await.ok().flatten();
+        let response = timeout(HEADERS_WITHIN, self.send(request)).await.ok().flatten();
         let response = response.filter(|response| response.status().is_success());
         self.members.note(peer, response.is_some().then(|| began.elapsed()));
         if response.is_none() {

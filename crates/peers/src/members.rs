@@ -29,6 +29,8 @@ const SLOW_MARGIN: Duration = Duration::from_millis(10);
 /// only its keepers, and is just when a second fetch from the store would hurt most.
 const LEAST_COMPARED: usize = 5;
 const MOST_COMPARED: usize = 32;
+/// Stripes lie on all gateways. In a larger cluster, a request to any of the rest costs a round trip more.
+const CONNECTED_PEERS: u64 = 512;
 
 pub(crate) struct Members {
     own_seed: u64,
@@ -156,6 +158,11 @@ impl Members {
         peers.retain(|peer| !self.is_own(peer));
         peers.sort_by_key(|peer| score(peer.seed, self.own_seed.into()));
         peers.iter().take(count).map(|peer| peer.url.clone()).collect()
+    }
+
+    /// Whether a connection to a peer stays open for the next request. Each node keeps those to other peers.
+    pub(crate) fn stays_connected_to(&self, peer: &Member) -> bool {
+        score(peer.seed, self.own_seed.into()) % (self.count().max(1) as u64) < CONNECTED_PEERS
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -301,6 +308,33 @@ mod tests {
         members.note(&lost, None);
         for (before, after) in before.iter().zip(keepers(&members)) {
             assert_eq!(*before == "3", *before != after);
+        }
+    }
+
+    #[test]
+    fn a_node_stays_connected_to_only_so_many_peers() {
+        for (gateways, expected) in [(100, 100..101), (1000, 400..620), (20_000, 400..620)] {
+            let members = Members::new("a worker");
+            members.update((0..gateways).map(gateway));
+            let all = members.all.read().clone();
+            let connected = all.iter().filter(|it| members.stays_connected_to(it)).count();
+            assert!(expected.contains(&connected), "{connected} of {gateways}");
+        }
+    }
+
+    #[test]
+    fn the_relays_of_a_stripe_form_a_tree_below_its_keeper() {
+        let stripe = u128::from(seed("a stripe")) << 64 | u128::from(seed("of a pack"));
+        let upstream = |number: u32| {
+            let members = Members::new(&number.to_string());
+            members.update((0..100).map(gateway));
+            members.upstream(stripe).map(|it| it.url.parse::<u32>().unwrap())
+        };
+        let above = Vec::from_iter((0..100).map(upstream));
+        assert_eq!(above.iter().filter(|it| it.is_none()).count(), 1);
+        for number in 0..100 {
+            assert!(above.iter().filter(|it| **it == Some(number)).count() <= 8);
+            assert!(std::iter::successors(Some(number), |it| above[*it as usize]).nth(4).is_none());
         }
     }
 

@@ -10,9 +10,9 @@ use lab_simulation::popular::{Cluster, Outcome, Pull};
 const MB: u64 = 1_000_000;
 
 fn cluster(gateways: usize, fronts: usize) -> Cluster {
-    let (seed, frozen) = (tessera_runtime::random(), (0, Duration::ZERO));
+    let (seed, cache_bytes) = (tessera_runtime::random(), gateways as u64 * 20 * MB);
     println!("seed {seed}");
-    Cluster { seed, gateways, fronts, disks: 6, cache_bytes: gateways as u64 * 20 * MB, frozen }
+    Cluster { seed, gateways, fronts, disks: 6, cache_bytes, ..Cluster::default() }
 }
 
 /// Plays so many pulls of one file, which start within a quarter of a second. Returns the longest time too.

@@ -42,6 +42,20 @@ pub(super) struct Opened {
     numbers: Numbers,
     /// It must be answered before anything more is received.
     pub(super) read: Option<Call>,
+    /// As much of the third step as has come.
+    proofs: Vec<u8>,
+}
+
+impl Opened {
+    /// Receives the third step. Nothing is lost if this is dropped.
+    pub(super) async fn receive_proofs(&mut self, connection: &mut Connection) -> io::Result<()> {
+        while let missing @ 1.. = 2 * blake3::OUT_LEN - self.proofs.len() {
+            if connection.take(missing as u64).read_buf(&mut self.proofs).await? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Key {
@@ -102,18 +116,19 @@ pub(super) async fn as_server(
     let numbers: Numbers = [theirs, random()];
     let proof = key.sign("serve", numbers.as_flattened());
     send(connection, &[&PROTOCOL, &numbers[1], proof.as_bytes()]).await?;
-    Ok(Some(Opened { numbers, read }))
+    Ok(Some(Opened { numbers, read, proofs: Vec::new() }))
 }
 
-/// Receives the third step.
+/// Receives and checks the third step.
 pub(super) async fn rights(
     connection: &mut Connection,
-    opened: &Opened,
+    opened: &mut Opened,
     (key, delete_key): (&Key, &Key),
 ) -> io::Result<Rights> {
-    let (first, second) = (receive(connection).await?, receive(connection).await?);
+    opened.receive_proofs(connection).await?;
+    let (first, second) = opened.proofs.split_at(blake3::OUT_LEN);
     let numbers = opened.numbers.as_flattened();
-    Ok(match (key.sign("use", numbers) == first, delete_key.sign("delete", numbers) == second) {
+    Ok(match (key.sign("use", numbers) == *first, delete_key.sign("delete", numbers) == *second) {
         (false, _) => Rights::Nothing,
         (true, false) => Rights::ReadAndWrite,
         (true, true) => Rights::Delete,

@@ -2,6 +2,7 @@
 //!
 //! A connection begins with a [greeting], in which both ends prove the store's key. Then come [message]s.
 
+mod caller;
 mod client;
 mod greeting;
 mod message;

@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::caller::Caller;
 use super::greeting::{self, Opened, Rights};
 use super::message::Pending;
 use super::metrics::Metrics;
@@ -156,12 +157,12 @@ impl Server {
         let mut rights = Rights::Nothing;
         if let Some(mut opened) = opened {
             if let Some(read) = opened.read.take() {
-                self.take(&mut connection, (read, Pending::default()), Rights::ReadAndWrite)
-                    .await?;
+                let head = (read, Pending::default());
+                self.take(&mut connection, Some(&mut opened), head, Rights::ReadAndWrite).await?;
             }
             let keys = (&self.settings.key, &self.settings.delete_key);
-            rights =
-                timeout(GREETING_TIME, greeting::rights(&mut connection, &opened, keys)).await??;
+            rights = timeout(GREETING_TIME, greeting::rights(&mut connection, &mut opened, keys))
+                .await??;
         }
         if rights == Rights::Nothing {
             self.metrics.refused("wrong_key");
@@ -170,7 +171,7 @@ impl Server {
         loop {
             let head = message::receive_head(&mut connection, MOST_REQUEST_BYTES);
             let head = timeout(IDLE_TIME, head).await??;
-            self.take(&mut connection, head, rights).await?;
+            self.take(&mut connection, None, head, rights).await?;
         }
     }
 
@@ -178,6 +179,7 @@ impl Server {
     async fn take(
         &self,
         connection: &mut Connection,
+        unproved: Option<&mut Opened>,
         (call, pending): (Call, Pending),
         rights: Rights,
     ) -> io::Result<()> {
@@ -198,7 +200,9 @@ impl Server {
             return message::send(connection, &Answer::Census(census), &Payload::new(), true).await;
         };
         let name = request.name();
-        let (reply, body, _room_for_reply) = match self.answer(disk, request, body, rights).await {
+        let mut caller = Caller { connection, unproved, rights };
+        let answer = self.answer(disk, request, body, &mut caller).await;
+        let (reply, body, _room_for_reply) = match answer {
             Ok(((reply, body), room)) => (Ok(reply), body, room),
             Err(error) => (Err(error), Payload::new(), None),
         };
@@ -212,7 +216,7 @@ impl Server {
         disk: DiskId,
         request: Request,
         body: Body,
-        rights: Rights,
+        caller: &mut Caller<'_>,
     ) -> Result<((Reply, Payload), Option<Turn>)> {
         let mut room = None;
         match &request {
@@ -227,7 +231,7 @@ impl Server {
                         may_decline: *may_decline,
                     };
                     let answer =
-                        self.call(disk, first, Body::Plain(Payload::new()), rights).await?;
+                        self.call(disk, first, Body::Plain(Payload::new()), caller).await?;
                     if (answer.1.content_length() as u64) < OPEN_READ_BYTES {
                         return Ok((answer, room));
                     }
@@ -235,15 +239,15 @@ impl Server {
                 let bytes = range.end.min(MAX_OBJECT_BYTES as u64).saturating_sub(range.start);
                 room = match may_decline {
                     true => Some(self.outgoing.try_enter(bytes).ok_or(Error::Busy)?),
-                    false => room_in(&self.outgoing, bytes).await,
+                    false => caller.wait_for(room_in(&self.outgoing, bytes)).await?,
                 };
             }
-            Request::Delete { .. } if rights != Rights::Delete => {
+            Request::Delete { .. } if caller.rights != Rights::Delete => {
                 return Err(Error::needs_delete_key());
             }
             _ => {}
         }
-        Ok((self.call(disk, request, body, rights).await?, room))
+        Ok((self.call(disk, request, body, caller).await?, room))
     }
 
     async fn call(
@@ -251,7 +255,7 @@ impl Server {
         disk: DiskId,
         request: Request,
         body: Body,
-        rights: Rights,
+        caller: &mut Caller<'_>,
     ) -> Result<(Reply, Payload)> {
         let found = self.bays.iter().find(|(bay, _)| bay.id() == Some(disk));
         let (bay, turns) = found.ok_or(Error::NoSuchDisk { disk })?;
@@ -261,9 +265,13 @@ impl Server {
         {
             return Err(Error::Busy);
         }
-        let turn = timeout(QUEUE_TIME, turns.acquire()).await;
+        let turn = timeout(QUEUE_TIME, turns.acquire());
+        let turn = match request {
+            Request::Get { .. } => caller.wait_for(turn).await?,
+            _ => turn.await,
+        };
         let _turn = turn.map_err(|_| Error::unavailable("it is overloaded, or hangs"))?;
-        let sender = if rights == Rights::Delete { Sender::Deleter } else { Sender::Writer };
+        let sender = if caller.rights == Rights::Delete { Sender::Deleter } else { Sender::Writer };
         bay.pass_on(disk, request, body, sender).await
     }
 }

@@ -1,13 +1,18 @@
 //! The server's keys and limits.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use tessera_disk::*;
-use tessera_objects::Bucket;
+use tessera_objects::{Bucket, MemoryBucket, Payload};
 use tessera_places::{LocalDirectory, Member, PlaceLink, PlacesBucket};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
 
 use crate::rig::*;
 
@@ -141,6 +146,72 @@ async fn an_opening_fetches_its_own_read_at_once_and_gives_no_other_right() {
     let delete = opening_of(&rig, async |disk| disk.delete(volume, "a").await).await;
     assert_eq!(heard(&[&delete[..], &[0; 64]].concat()).await.len(), 80);
     assert_eq!(rig.disk(0).get(volume, "a", 0..50).await, Ok(content(50)));
+}
+
+/// Each read of an object takes a second, and is counted.
+#[derive(Default)]
+struct Slow(MemoryBucket, AtomicUsize);
+
+#[tessera_runtime::boxed]
+impl Bucket for Slow {
+    async fn put(&self, name: &str, payload: Payload) -> tessera_objects::Result<()> {
+        self.0.put(name, payload).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> tessera_objects::Result<Bytes> {
+        if name.ends_with("slow") {
+            self.1.fetch_add(1, Relaxed);
+            sleep(Duration::from_secs(1)).await;
+        }
+        self.0.get(name, range).await
+    }
+
+    async fn stamp(&self, name: &str) -> tessera_objects::Result<String> {
+        self.0.stamp(name).await
+    }
+
+    async fn delete(&self, name: &str) -> tessera_objects::Result<()> {
+        self.0.delete(name).await
+    }
+
+    fn list(&self, prefix: &str) -> BoxStream<'static, tessera_objects::Result<(String, u64)>> {
+        self.0.list(prefix)
+    }
+}
+
+#[tokio::test]
+async fn a_full_line_declines_offers_at_once_and_drops_the_reads_of_those_who_have_left() {
+    let (mut rig, medium) = (Rig::in_memory().await, Arc::new(Slow::default()));
+    rig.bays[0] = rig.memory.start(site(0), Medium::roomy(medium.clone())).await.unwrap();
+    rig.prove(0).await.unwrap();
+    let volume = rig.volume().await;
+    rig.write(volume, "slow", 50).await;
+    let read = opening_of(&rig, async |disk| disk.get(volume, "slow", 0..50).await).await;
+    let offer = opening_of(&rig, async |it| it.offer_get(volume, "slow", 0..50, true).await).await;
+    tokio::time::pause();
+    medium.1.store(0, Relaxed);
+    let server = Server::new(&rig.bays, server_settings());
+    let connect = async |opening: &[u8]| {
+        let ((mut ours, theirs), server) = (tokio::io::duplex(4096), server.clone());
+        tokio::spawn(async move { server.converse(theirs).await });
+        ours.write_all(opening).await.unwrap();
+        ours.read_exact(&mut [0; 80]).await.unwrap();
+        ours.write_all(&[0; 64]).await.unwrap();
+        ours
+    };
+    let mut callers = Vec::new();
+    for _ in 0..100 {
+        callers.push(connect(&read).await);
+    }
+    let (began, mut heard) = (tokio::time::Instant::now(), Vec::new());
+    connect(&offer).await.read_to_end(&mut heard).await.unwrap();
+    assert!(began.elapsed().is_zero() && !heard.ends_with(&content(50)));
+
+    let mut last = callers.pop().unwrap();
+    drop(callers);
+    last.read_to_end(&mut heard).await.unwrap();
+    assert!(heard.ends_with(&content(50)));
+    assert_eq!(medium.1.load(Relaxed), 32 + 1);
 }
 
 #[tokio::test]

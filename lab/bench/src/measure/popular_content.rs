@@ -35,13 +35,20 @@ pub(super) struct Args {
     /// So many gateways freeze after a second.
     #[arg(long, default_value_t = 0)]
     frozen: usize,
+    /// The share of each disk's speed that the other repositories take.
+    #[arg(long, value_name = "PERCENT", default_value_t = 30, value_parser = clap::value_parser!(u8).range(..100))]
+    other_reads: u8,
+    /// The share of the time for which each machine waits for its host.
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..100))]
+    stalled: u8,
     /// Decides the bytes, the schedule and where packs lie [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
 }
 
 pub(super) fn run(args: Args) -> Result<Table> {
-    let Args { gateways, disks, gbps, repositories, seconds, hot_file, frozen, seed } = args;
+    let Args { gateways, disks, gbps, repositories, seconds, hot_file, frozen, seed, .. } = args;
+    let [other_reads, stalled] = [args.other_reads, args.stalled].map(|it| f64::from(it) / 100.0);
     ensure!(gateways >= 5 && disks >= 3, "it needs five gateways and three disks");
     let seed = seed.unwrap_or_else(rand::random);
     let shape = Shape { seconds: MAIN_JOB_SECONDS, hot_file, pulls_only: true, ..Shape::default() };
@@ -58,7 +65,8 @@ pub(super) fn run(args: Args) -> Result<Table> {
         Vec::from_iter(estate.models.iter().take(repositories).map(|it| it.versions.clone()));
     let (fronts, cache_bytes) = (gateways / 5, estate.cache_bytes());
     let frozen = (frozen, Duration::from_secs(1));
-    let cluster = Cluster { seed, gateways, fronts, disks, cache_bytes, frozen };
+    let cluster =
+        Cluster { seed, gateways, fronts, disks, cache_bytes, frozen, other_reads, stalled };
     let sizes = Vec::from_iter(pulls.iter().map(|it| it.range.end - it.range.start));
     let Outcome { times, disk_bytes, keeper_bytes } =
         super::on_own_thread(move || cluster.play(&files, &pulls));

@@ -7,14 +7,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
+use lab_data::Dice;
 use parking_lot::Mutex;
 use tessera_objects::{Bucket, MemoryBucket, Payload, Result};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub(super) const ROUND_TRIP: Duration = Duration::from_millis(1);
 const LINK_BYTES_PER_SECOND: f64 = 250e6;
 /// Streams that share a link take turns of this size.
 const TURN_BYTES: usize = 128 << 10;
+const SHORT_STALL: Duration = Duration::from_millis(20);
+const LONG_STALL: Duration = Duration::from_millis(200);
 /// A throttled disk is quick until it has used up the allowance of a tenth of a second.
 const PERIOD: Duration = Duration::from_millis(100);
 const BYTES_PER_PERIOD: u64 = 10 << 20;
@@ -26,6 +29,17 @@ pub(super) struct Link(Mutex<Instant>);
 impl Link {
     pub(super) fn new() -> Arc<Self> {
         Arc::new(Self(Mutex::new(Instant::now())))
+    }
+
+    /// Stops now and then, for this `share` of the time, as a machine on a crowded host does.
+    pub(super) async fn keep_stalling(self: Arc<Self>, share: f64, mut dice: Dice) {
+        loop {
+            let mean = if dice.below(20) == 0 { LONG_STALL } else { SHORT_STALL };
+            let between = (19 * SHORT_STALL + LONG_STALL).div_f64(20.0 * share);
+            sleep(between.mul_f64(dice.exponential())).await;
+            let mut free_at = self.0.lock();
+            *free_at = free_at.max(Instant::now()) + mean.mul_f64(dice.exponential());
+        }
     }
 
     pub(super) async fn send(&self, bytes: usize) {
@@ -57,6 +71,14 @@ impl ThrottledDisk {
     pub(super) fn new() -> Arc<Self> {
         let (files, is_throttled, read_bytes) = Default::default();
         Arc::new(Self { files, is_throttled, read_bytes, booked: Mutex::new((Instant::now(), 0)) })
+    }
+
+    /// Spends this `share` of its allowance on other reads.
+    pub(super) async fn keep_busy(self: Arc<Self>, share: f64, mut dice: Dice) {
+        loop {
+            sleep(PERIOD.mul_f64(dice.exponential() / (10.0 * share))).await;
+            self.book(BYTES_PER_PERIOD / 10);
+        }
     }
 
     /// When a read that is asked for now ends.

@@ -30,7 +30,7 @@ const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
 const STRETCH_BYTES: u64 = 16 << 20;
 
 /// The machines. Disks are on those of the gateways that are no fronts, and then on machines of their own.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 #[allow(missing_docs, reason = "the names say it")]
 pub struct Cluster {
     pub seed: u64,
@@ -42,6 +42,10 @@ pub struct Cluster {
     pub cache_bytes: u64,
     /// So many gateways that have no download freeze, once the pulls have gone on for so long.
     pub frozen: (usize, Duration),
+    /// The share of each disk's speed that other reads take.
+    pub other_reads: f64,
+    /// The share of the time for which each machine sends nothing.
+    pub stalled: f64,
 }
 
 /// One download.
@@ -87,6 +91,13 @@ impl Cluster {
                 files.push(stored.collect().await);
             }
             disks.iter().for_each(|it| it.is_throttled.store(true, Relaxed));
+            let dice = || Dice::new(self.seed, tessera_runtime::random());
+            for disk in disks.iter().filter(|_| self.other_reads > 0.0) {
+                tokio::spawn(disk.clone().keep_busy(self.other_reads, dice()));
+            }
+            for machine in network.machines.iter().filter(|_| self.stalled > 0.0) {
+                tokio::spawn(machine.link.clone().keep_stalling(self.stalled, dice()));
+            }
             let gateways = Gateways::start(self, &network, &metadata).await;
             let scene = Arc::new(Scene { network, gateways, files });
             tokio::spawn(scene.clone().freeze(self.frozen));
