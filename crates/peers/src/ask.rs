@@ -16,7 +16,11 @@ use crate::{AS_RELAY, PATH, PURPOSE, Peers, SIGNED_FOR, TURN};
 
 /// A keeper sends its headers before it looks for anything, so this times the node and not the store.
 const HEADERS_WITHIN: Duration = Duration::from_millis(400);
-/// A keeper that has sent nothing for this long is asked whether it is still there.
+/// The first that is asked for a stripe gets only so many times the usual delay, and at least this. A download
+/// needs many keepers, so it often meets one whose machine has stalled.
+const FIRST_PATIENCE_FACTOR: u32 = 4;
+const LEAST_PATIENCE: Duration = Duration::from_millis(60);
+/// A keeper that has sent nothing for this long, or for its patience, is asked whether it is still there.
 const SUSPICION: Duration = Duration::from_millis(300);
 /// One that is gets this long, which is more than a busy store takes.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -35,14 +39,18 @@ impl Keepers for Peers {
         Box::pin(async move {
             let digest = span.keeper_digest();
             if !span.is_striped() {
-                return self.ask_keeper(&self.members.keeper(digest)?, span).await;
+                return self.ask_keeper(&self.members.keeper(digest)?, span, HEADERS_WITHIN).await;
             }
+            let usual = self.members.usual_delay().unwrap_or_default();
+            let mut patience =
+                (usual * FIRST_PATIENCE_FACTOR).clamp(LEAST_PATIENCE, HEADERS_WITHIN);
             for keeper in self.members.stripe_keepers(digest).take(KEEPERS_ASKED_FOR_A_STRIPE) {
                 let began = Instant::now();
-                if let Some(pieces) = self.ask_keeper(&keeper, span).await {
+                if let Some(pieces) = self.ask_keeper(&keeper, span, patience).await {
                     self.note_own_fetch(span, began.elapsed());
                     return Some(pieces);
                 }
+                patience = HEADERS_WITHIN;
             }
             None
         })
@@ -50,7 +58,8 @@ impl Keepers for Peers {
 
     fn ask_upstream<'a>(&'a self, span: &'a Span) -> BoxFuture<'a, Option<Vec<Bytes>>> {
         Box::pin(async move {
-            self.ask_relay(&self.members.upstream(span.keeper_digest())?, span).await
+            self.ask_relay(&self.members.upstream(span.keeper_digest())?, span, HEADERS_WITHIN)
+                .await
         })
     }
 
@@ -60,19 +69,24 @@ impl Keepers for Peers {
 }
 
 impl Peers {
-    async fn ask_keeper(&self, keeper: &Arc<Member>, span: &Span) -> Option<Vec<Bytes>> {
-        let response = self.request(keeper, span, "").await?;
+    async fn ask_keeper(
+        &self,
+        keeper: &Arc<Member>,
+        span: &Span,
+        patience: Duration,
+    ) -> Option<Vec<Bytes>> {
+        let response = self.request(keeper, span, "", patience).await?;
         if let Some(turn) = response.headers().get(TURN) {
             let relay = self.members.relay(span.keeper_digest(), turn.to_str().ok()?.parse().ok()?);
             if let Some(relay) = relay
-                && let Some(pieces) = self.ask_relay(&relay, span).await
+                && let Some(pieces) = self.ask_relay(&relay, span, patience).await
             {
                 return Some(pieces);
             }
-            return self.ask_relay(keeper, span).await;
+            return self.ask_relay(keeper, span, HEADERS_WITHIN).await;
         }
         let began = Instant::now();
-        let pieces = self.receive(keeper, span, response).await;
+        let pieces = self.receive(keeper, span, response, patience).await;
         // That may be the store's fault. The next fetch will tell.
         if pieces.is_none() && began.elapsed() >= SILENCE {
             self.members.note_silence(keeper, span.keeper_digest());
@@ -80,19 +94,30 @@ impl Peers {
         pieces
     }
 
-    async fn ask_relay(&self, relay: &Arc<Member>, span: &Span) -> Option<Vec<Bytes>> {
-        let response = self.request(relay, span, &format!("?{AS_RELAY}")).await?;
-        self.receive(relay, span, response).await
+    async fn ask_relay(
+        &self,
+        relay: &Arc<Member>,
+        span: &Span,
+        patience: Duration,
+    ) -> Option<Vec<Bytes>> {
+        let response = self.request(relay, span, &format!("?{AS_RELAY}"), patience).await?;
+        self.receive(relay, span, response, patience).await
     }
 
-    async fn request(&self, peer: &Arc<Member>, span: &Span, query: &str) -> Option<Response> {
+    async fn request(
+        &self,
+        peer: &Arc<Member>,
+        span: &Span,
+        query: &str,
+        patience: Duration,
+    ) -> Option<Response> {
         let signed = self.signer.sign(PURPOSE, span, Timestamp::now() + SIGNED_FOR);
         let mut request = self.http.get(format!("{}{PATH}/{signed}{query}", peer.url));
         if !self.members.stays_connected_to(peer) {
             request = request.header(CONNECTION, "close");
         }
         let began = Instant::now();
-        let response = timeout(HEADERS_WITHIN, self.send(request)).await.ok().flatten();
+        let response = timeout(patience, self.send(request)).await.ok().flatten();
         let response = response.filter(|response| response.status().is_success());
         self.members.note(peer, response.is_some().then(|| began.elapsed()));
         if response.is_none() {
@@ -106,6 +131,7 @@ impl Peers {
         peer: &Arc<Member>,
         span: &Span,
         mut response: Response,
+        patience: Duration,
     ) -> Option<Vec<Bytes>> {
         let silence = if span.is_striped() { SILENCE_ABOUT_A_STRIPE } else { SILENCE };
         let (mut pieces, mut missing) = (Vec::new(), span.range.end - span.range.start);
@@ -113,7 +139,7 @@ impl Peers {
             let piece = tokio::select! {
                 biased;
                 piece = timeout(silence, response.chunk()) => piece.ok()?.ok()?,
-                () = self.until_found_frozen(peer) => return None,
+                () = self.until_found_frozen(peer, patience) => return None,
             };
             let Some(piece) = piece else { break };
             missing = missing.checked_sub(piece.len() as u64)?;
@@ -122,9 +148,9 @@ impl Peers {
         (missing == 0).then_some(pieces)
     }
 
-    async fn until_found_frozen(&self, peer: &Arc<Member>) {
-        sleep(SUSPICION).await;
-        while timeout(HEADERS_WITHIN, self.greet(&peer.url)).await.is_ok() {
+    async fn until_found_frozen(&self, peer: &Arc<Member>, patience: Duration) {
+        sleep(SUSPICION.min(patience)).await;
+        while timeout(patience, self.greet(&peer.url)).await.is_ok() {
             sleep(SILENCE).await;
         }
         self.members.note(peer, None);

@@ -124,7 +124,14 @@ impl Members {
         heard.retain(|it| it.seed != latest.seed);
         heard.push_front(latest.clone());
         heard.truncate(MOST_COMPARED);
-        let mut delays: Vec<_> = heard.iter().filter_map(|it| it.recent_delay()).collect();
+        drop(heard);
+        self.usual_delay()
+    }
+
+    /// How long peers have lately taken to answer, at the median.
+    pub(crate) fn usual_delay(&self) -> Option<Duration> {
+        let mut delays: Vec<_> =
+            self.heard.lock().iter().filter_map(|it| it.recent_delay()).collect();
         delays.sort_unstable();
         (delays.len() >= LEAST_COMPARED).then(|| delays[delays.len() / 2])
     }
