@@ -128,7 +128,50 @@ From then on, the first report comes after 130 s, and each further main job take
 
 ## The questions for 0.4
 
-One machine can show that [popular content](popular-content.md) spares its disks, but not with a hundred real links, hosts and etcd groups. So:
+One machine can show that popular content spares its disks, but not with a hundred real links, hosts and etcd groups. So:
 
 3. Do 256 machines now deliver 54 Gb/s with no failed transfer? Do the promises hold there when 2% of the servers are destroyed, an etcd member loses its power and a zone is cut off, all under that load?
 4. If they do, what breaks on 1,000 at 250 Gb/s, and how fast is migration alone?
+
+## 256 machines again
+
+`39c9a151` has keepers for each stripe of a popular pack, and writes that no longer wait in the reads' line. It was built without link-time optimisation, as were the builds below.
+There were 125 gateways, 25 of them fronts; 17 workers; eight etcd groups; and 117 disks in three zones. **These hosts were the most crowded yet:** four of the 51 pulling machines lost about half of their processor time, or were twice as busy as the others. Each row ran once.
+
+| 54 Gb/s | On time | Delivered, Gb/s | Pushes on time | Given up: pulls; pushes | Migration, % |
+|---|---|---|---|---|---|
+| nginx | 64.3 / 63.2 | | | **20,** after 10 s | |
+| The whole job | 38.4 / 37.3 | 53.0 | 8 | **21 of 7,133; 13 of 382,** after 10 s | 20.5 |
+| With the faults below | 13.7 / 12.9 | 54.0 | 0 | **1;** 0, after 30 s | 11.3 |
+
+The report now keeps every failed transfer, so each is traced.
+
+- **Twenty pulls** went to those four machines, and spent 7 to 10 s in sending, with no wait of over 1.1 s. The most popular repository had two of them, where it had had most of 526.
+- **One pull** waited 8.3 s for the check of a file that was still on the legacy hub.
+- **The pushes** had 45 to 186 MB, and twelve went to repositories that had not switched. Those by Xet spent 2 to 4 s storing packs and 1 to 4 s in the gateway's queue, and most were then still waiting for the answer to their shard.
+
+The dearest step of our own had moved from the disks to the keepers: 885 late pulls lost most at a peer, and 209 at a disk. Keepers carried 45% of the bytes that missed a cache.
+Reads of repositories' records had risen to 27 for each pull, or two thirds of all reads of etcd.
+
+### Every promise, under faults at peak
+
+`torture load` ran with 72 clients for 70 s, from 8 s before the load. Counted from the load's start:
+
+| Seconds | Fault |
+|---|---|
+| 2 to 6 | Two gateways and a worker were destroyed with their disks, all in one zone. That is 1.8% of the servers. |
+| 6 | An etcd member of another zone lost its power and its unsynced writes. It was started again at 22. |
+| 9 to 21 | That second zone was cut off: a third of all nodes and disks, and one member of each etcd group. The cut took up to 5 s to reach every machine, and 2 s to heal. |
+
+| | |
+|---|---|
+| The main job | No wrong answer. 621 of 6,918 pulls waited over 2 s, and the longest 20.7 s. The pull that was given up went to a starved machine. |
+| The history | 37,080 operations and 20 switches. **Every promise was kept.** We wrote the list of faults from the times of our commands, and checked once. |
+| Writes | During the cut, the longest time without a commit was 0.7 s. |
+| Repair, with `repair_after` at 20 s | None of 866 volumes was short of a copy 62 s after the destruction. |
+| Migration | All 1,070 repositories switched. `verify` read that run's 84 GB back in 37 s. |
+
+Three things fell short of what we meant to show. The history's own collections did not finish within its 70 s, so **nothing was swept beside it.** One collection afterwards swept 3 packs and compacted 22, and it ended during the audit.
+The audit ran with the legacy hub still on. And a `verify` of all 261 GB, beside that collection, had not ended after 140 s, when the machines were given back.
+
+With all 139 nodes as workers and no clients, 78 GB migrated in 46 s, or 13.5 Gb/s. Nothing moved for 5 s, then about 30 Gb/s for 18 s, and the tail took 20 s. That plateau is 1.2 Gb/s from each of the hub's 25 mirrors.
