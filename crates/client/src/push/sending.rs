@@ -1,5 +1,6 @@
 //! Sends files' new chunks, and then the shards that describe the files by their terms.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::channel::mpsc;
@@ -20,6 +21,8 @@ use crate::Result;
 const FILES_AT_ONCE: usize = 4;
 /// Small files share a shard until it describes this much. One that has a prefix needs its own.
 const SHARD_BYTES: u64 = prefix::SMALLEST_FILE_BYTES;
+/// Each shard has a cost of its own, so they grow until all can be sent at once.
+const FILES_PER_SHARD: RangeInclusive<usize> = 64..=512;
 /// A packer closes its pack after so many files, so that the hub can verify those while more are sent.
 /// Beside the records of so many files, one more pack costs little.
 const FILES_PER_BATCH: usize = 256;
@@ -47,7 +50,7 @@ pub(super) async fn send(
             let prefix = OptionFuture::from(follower.map(Follower::finish)).await.flatten();
             listed.push((upload.describe(draft), prefix));
         }
-        stream::iter(into_shards(listed))
+        stream::iter(into_shards(listed, files.len().div_ceil(streams)))
     };
     // A file that is unchanged is stated too: if the hub's copy is damaged, that heals it.
     let state = move |(shard, prefix): WithPrefix<Shard>| async move {
@@ -95,12 +98,16 @@ async fn send_packs(
     Ok(())
 }
 
-fn into_shards(files: Vec<WithPrefix<ListedFile>>) -> Vec<WithPrefix<Shard>> {
+fn into_shards(
+    files: Vec<WithPrefix<ListedFile>>,
+    files_per_stream: usize,
+) -> Vec<WithPrefix<Shard>> {
+    let most_files = files_per_stream.clamp(*FILES_PER_SHARD.start(), *FILES_PER_SHARD.end());
     let (mut shards, mut bytes) = (Vec::<WithPrefix<Shard>>::new(), 0);
     for (file, prefix) in files {
         bytes += file.bytes();
         match shards.last_mut() {
-            Some((shard, _)) if bytes <= SHARD_BYTES && shard.files.len() < FILES_PER_BATCH => {
+            Some((shard, _)) if bytes <= SHARD_BYTES && shard.files.len() < most_files => {
                 shard.files.push(file)
             }
             _ => {
