@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future;
 use serde::{Deserialize, Serialize};
 use tessera_runtime::{Timestamp, random};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use crate::engine::Engine;
 use crate::loss::Loss;
@@ -20,8 +20,10 @@ use crate::{Error, Key, Metadata, Partition, Record, Result, Version, Versioned}
 const MAX_STEPS: usize = 8;
 
 /// For how long, at least, a node leaves a new store to the node that began it, for each partition.
-/// If all that start together stamped every partition, they would overload the engine.
+/// One other then joins in, and the rest wait as long again. If all that start together stamped every
+/// partition, they would overload the engine.
 const CREATION_TIME_PER_PARTITION: Duration = Duration::from_millis(2);
+/// It grows to a quarter of the time that a node has waited.
 const CREATION_POLL: Duration = Duration::from_millis(200);
 
 /// Which store this is.
@@ -123,11 +125,8 @@ impl Metadata {
                         return Err(Error::PartitionCount { stored, configured: partitions });
                     }
                     match phase {
-                        Phase::Creating if may_finish => metadata.finish_creation(origin).await?,
-                        Phase::Creating => {
-                            metadata.wait_for_creator(origin.version).await?;
-                            may_finish = true;
-                        }
+                        Phase::Creating if may_finish => metadata.finish_creation(identity).await?,
+                        Phase::Creating => may_finish = metadata.wait_for_creators(origin).await?,
                         Phase::Restoring(_) => {
                             let cause = "a restore into it has not finished".into();
                             return Err(Error::Misconfigured { cause });
@@ -191,23 +190,45 @@ impl Metadata {
         Ok(self.put_if(&Origin::key(), None, &origin).await?.is_committed())
     }
 
-    /// Returns when the origin is no longer as `seen`, or its creator seems to have stopped.
-    async fn wait_for_creator(&self, seen: Version) -> Result<()> {
-        let least = CREATION_TIME_PER_PARTITION * self.partition_count().into();
-        let mut left = least.mul_f64(1.0 + random::<f64>());
-        while !left.is_zero() {
-            sleep(left.min(CREATION_POLL)).await;
-            left = left.saturating_sub(CREATION_POLL);
-            if self.glance().get(&Origin::key()).await?.is_some_and(|now| now.version != seen) {
-                break;
+    /// Returns false once the store has been created, or true if it is this node's turn to help.
+    async fn wait_for_creators(&self, mut seen: Versioned<Origin>) -> Result<bool> {
+        let (began, key) = (Instant::now(), Origin::key());
+        loop {
+            if !self.changes_in_time(seen.version, began).await?
+                && self.put_if(&key, Some(seen.version), &seen.value).await?.is_committed()
+            {
+                return Ok(true);
+            }
+            match self.get(&key).await? {
+                Some(now) if now.value.phase == Phase::Creating => seen = now,
+                _ => return Ok(false),
             }
         }
-        Ok(())
     }
 
-    async fn finish_creation(&self, origin: Versioned<Origin>) -> Result<()> {
-        self.stamp_partitions(origin.value.identity.into()).await?;
-        self.advance(origin, Phase::Open).await
+    /// Whether the origin ceases to be as `seen`, before its last writer seems to have stopped.
+    async fn changes_in_time(&self, seen: Version, waiting_since: Instant) -> Result<bool> {
+        let least = CREATION_TIME_PER_PARTITION * self.partition_count().into();
+        let end = Instant::now() + least.mul_f64(1.0 + random::<f64>());
+        while Instant::now() < end {
+            let pause = CREATION_POLL.max(waiting_since.elapsed() / 4);
+            sleep_until(end.min(Instant::now() + pause)).await;
+            if self.glance().get(&Origin::key()).await?.is_some_and(|now| now.version != seen) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn finish_creation(&self, identity: Identity) -> Result<()> {
+        self.stamp_partitions(identity.into()).await?;
+        // Another node may have written it meanwhile, to take its turn.
+        match self.get(&Origin::key()).await? {
+            Some(now) if (now.value.identity, now.value.phase) == (identity, Phase::Creating) => {
+                self.advance(now, Phase::Open).await
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) async fn stamp_partitions(&self, stamp: Stamp) -> Result<()> {

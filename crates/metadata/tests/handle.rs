@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -203,4 +204,54 @@ fn the_partition_of_a_name_is_fixed_and_similar_names_spread() {
         counts[usize::from(metadata.partition_of(format!("run-{number}").as_bytes()).0)] += 1;
     }
     assert!(counts.iter().all(|count| (850..1150).contains(count)), "{counts:?}");
+}
+
+/// Takes long over each stamp of a partition other than the first, and counts those.
+#[derive(Default)]
+struct SlowToStamp {
+    engine: MemoryEngine,
+    stamps: Mutex<usize>,
+}
+
+#[tessera_runtime::boxed]
+impl Engine for SlowToStamp {
+    async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
+        self.engine.get_many(partition, keys).await
+    }
+
+    async fn scan(
+        &self,
+        partition: Partition,
+        range: Range<Bytes>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Entry)>> {
+        self.engine.scan(partition, range, limit).await
+    }
+
+    async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
+        if partition != FIRST {
+            *self.stamps.lock() += 1;
+            tokio::time::sleep(Duration::from_secs(10)).await;
+        }
+        self.engine.commit(partition, change).await
+    }
+}
+
+/// A node leaves these 512 partitions to another for one to two seconds.
+#[tokio::test(start_paused = true)]
+async fn few_of_the_nodes_that_start_together_help_a_slow_creator() {
+    let engine = Arc::new(SlowToStamp::default());
+    let nodes = (0..100).map(|_| Metadata::open(engine.clone(), 512));
+    let opened = futures::future::try_join_all(nodes).await.unwrap();
+    assert!(opened.iter().all(|(_, identity)| *identity == opened[0].1));
+    let stampers = *engine.stamps.lock() / 511;
+    assert!((2..=20).contains(&stampers), "{stampers} nodes stamped every partition");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_whose_creator_has_stopped_is_finished_by_another_node() {
+    let engine = Arc::new(SlowToStamp::default());
+    let creator = tokio::time::timeout(Duration::from_secs(1), Metadata::open(engine.clone(), 8));
+    assert!(creator.await.is_err());
+    Metadata::open(engine, 8).await.unwrap();
 }

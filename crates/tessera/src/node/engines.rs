@@ -37,7 +37,8 @@ const OBJECTS: &str = "objects";
 pub(super) const EMBEDDED_PARTITIONS: u16 = 16;
 pub(super) const CLUSTER_PARTITIONS: u16 = 4096;
 const LOG_PATIENCE: Duration = Duration::from_secs(2);
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// It grows from the one to the other, since all nodes may be waiting together, and each try makes several calls.
+const RETRY_PAUSE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(2));
 
 /// Where the store is.
 pub(crate) struct Engines {
@@ -396,12 +397,13 @@ pub(super) async fn until_answered<T, F>(
 where
     F: Future<Output = Result<T, AdminError>>,
 {
+    let began = Instant::now();
     loop {
         match ask().await {
             Err(AdminError { kind: ErrorKind::Retry, message }) => tell(message),
             outcome => return outcome,
         }
-        tokio::time::sleep(RETRY_PAUSE).await;
+        tokio::time::sleep((began.elapsed() / 4).clamp(RETRY_PAUSE.0, RETRY_PAUSE.1)).await;
     }
 }
 
