@@ -35,9 +35,9 @@ const MOST_REQUEST_BYTES: usize = 4096;
 /// A read with no end is usually of a manifest. Only if it is longer than this is room made for any object.
 const OPEN_READ_BYTES: u64 = 4 << 20;
 /// Calls at once on one disk: reads, writes, checks of whole objects, repairs, all others, the logs, inspections,
-/// and questions about its load, which take no thread. The logs get many, since each etcd group makes six
-/// writes there in a second, and those that are under way together share a sync.
-const TURNS: [usize; 8] = [32, 16, 8, 2, 16, 128, 16, 64];
+/// and questions about its load, which take no thread. The logs get many, since every node asks there who owns
+/// the cell. Those calls share one read of the label, and the shelf limits the threads of all others.
+const TURNS: [usize; 8] = [32, 16, 8, 2, 16, 1024, 16, 64];
 
 /// Gives the certificate in use, which may be renewed.
 pub type Acceptor = Arc<dyn Fn() -> TlsAcceptor + Send + Sync>;

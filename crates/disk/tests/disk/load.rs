@@ -9,17 +9,19 @@ use futures::future::join_all;
 use futures::stream::BoxStream;
 use tessera_disk::*;
 use tessera_objects::{Bucket, MemoryBucket, Payload};
+use tessera_places::{LocalDirectory, Member, PlacesBucket};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::rig::*;
+use crate::wire::Place;
 
-/// Never ends a read or a write of an object that is named `stuck`, and counts those.
+/// Never ends a read or a write of an object whose name has `stuck` in it, and counts those.
 struct Sticking(MemoryBucket, Semaphore);
 
 impl Sticking {
     async fn stick(&self, name: &str) {
-        if name.ends_with("stuck") {
+        if name.contains("stuck") {
             self.1.add_permits(1);
             std::future::pending().await
         }
@@ -120,6 +122,31 @@ async fn a_disk_that_is_behind_with_its_reads_says_so_and_declines_an_inspection
         tokio::time::sleep(Duration::from_millis(10)).await;
         assert!(is_declined(true).await && !is_declined(false).await);
         assert!(disk.load(None).await.unwrap().is_behind_with_reads);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_to_the_logs_take_a_limited_number_of_threads_and_hold_up_no_read_of_a_claim() {
+    let (rig, files) = rig().await;
+    let disks = [0, 1, 2].map(|it| rig.disk(it));
+    let logs = PlacesBucket::new(Arc::new(LocalDirectory::new(move |member| {
+        Arc::new(Place(disks[member.disk.parse::<usize>().unwrap()].clone()))
+    })));
+    let member = |number: usize| {
+        let (disk, machine) = (number.to_string(), number.to_string());
+        Member { disk, machine, zone: String::new(), url: String::new() }
+    };
+    logs.change((0..3).map(member).collect()).await.unwrap();
+    logs.put("claim", Payload::new()).await.unwrap();
+    let names = Vec::from_iter((0..200).map(|number| format!("stuck-{number}")));
+    beside(join_all(names.iter().map(|name| logs.put(name, Payload::new()))), async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(files.1.available_permits(), 96);
+        // Without the answer of the third disk, it would wait for that a little.
+        let began = tokio::time::Instant::now();
+        logs.get("claim", 0..1).await.unwrap();
+        assert_eq!(began.elapsed(), Duration::ZERO);
     })
     .await;
 }

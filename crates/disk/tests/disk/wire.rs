@@ -45,7 +45,7 @@ async fn reading_takes_the_first_key_and_deleting_or_replacing_both() {
     assert!(Key::new("short").is_err());
 }
 
-struct Place(Arc<dyn Disk>);
+pub(crate) struct Place(pub(crate) Arc<dyn Disk>);
 
 #[tessera_runtime::boxed]
 impl PlaceLink for Place {

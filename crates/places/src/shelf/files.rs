@@ -7,18 +7,23 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use tessera_objects::{Bucket, Error, Payload, Result};
 use tessera_runtime::Reserve;
+use tokio::sync::Semaphore;
 
 use crate::protocol::{Content, Entry, Standing, Version, encode};
 
 /// Holds a folder for each id that the disk has had.
 const SHELVES: &str = "places/";
 const TOMBSTONE: &str = "deleted";
+/// Each takes a thread. Every etcd group makes six writes in a second, and those that are under way together
+/// share a sync. A call that is answered from memory waits for none of them.
+const ENTRIES_AT_ONCE: usize = 96;
 
 pub(super) struct Files {
     bucket: Arc<dyn Bucket>,
     folder: String,
     entries: String,
     standing: String,
+    turns: Semaphore,
 }
 
 #[tessera_runtime::boxed]
@@ -26,7 +31,7 @@ impl Files {
     pub(super) fn new(bucket: Arc<dyn Bucket>, disk: &str) -> Self {
         let folder = format!("{SHELVES}{disk}/");
         let (entries, standing) = (format!("{folder}entries/"), format!("{folder}standing"));
-        Self { bucket, folder, entries, standing }
+        Self { bucket, folder, entries, standing, turns: Semaphore::new(ENTRIES_AT_ONCE) }
     }
 
     /// Removes the shelves that the disk had under earlier ids.
@@ -77,6 +82,7 @@ impl Files {
 
     /// `None` if the bytes are gone or do not match.
     pub(super) async fn read(&self, name: &str, entry: &Entry) -> Result<Option<Bytes>> {
+        let _turn = self.turns.acquire().await;
         match self.bucket.get(&self.spell(name, entry), 0..u64::MAX).await {
             Err(Error::NotFound { .. } | Error::Unreadable { .. }) => Ok(None),
             read => read.map(|body| (entry.content == Some(Content::of(&body))).then_some(body)),
@@ -84,10 +90,12 @@ impl Files {
     }
 
     pub(super) async fn write(&self, name: &str, entry: &Entry, body: Bytes) -> Result<()> {
+        let _turn = self.turns.acquire().await;
         self.bucket.put(&self.spell(name, entry), body.into()).await
     }
 
     pub(super) async fn remove(&self, name: &str, entry: &Entry) -> Result<()> {
+        let _turn = self.turns.acquire().await;
         self.bucket.delete(&self.spell(name, entry)).await
     }
 
