@@ -86,6 +86,11 @@ pub struct MemberUpdates(watch::Receiver<Published>);
 
 #[tessera_runtime::boxed]
 impl MemberUpdates {
+    /// The list as it is now.
+    pub fn current(&self) -> Arc<Members> {
+        self.0.borrow().members.clone()
+    }
+
     /// The list, once it is another than this last returned.
     pub async fn next(&mut self) -> Arc<Members> {
         self.0.changed().await.expect("a node outlives its tasks");

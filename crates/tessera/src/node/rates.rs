@@ -9,7 +9,7 @@ use axum::Router;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tessera_accounts::Signer;
-use tessera_admin::Admin;
+use tessera_admin::{Admin, MemberUpdates};
 use tessera_jobs::{Booking, Bookkeeper, Ledger};
 use tessera_migration::Rates;
 use tessera_peers::{Peers, call_route};
@@ -21,7 +21,8 @@ const SHUN: Duration = Duration::from_secs(2);
 
 struct SharedLedger {
     call: &'static str,
-    admin: Admin,
+    /// Not the `Admin`, which owns the rates. With that cycle a node would never close its database.
+    members: MemberUpdates,
     own_name: String,
     peers: Peers,
     own: Arc<Ledger>,
@@ -36,11 +37,11 @@ pub(super) fn share(
     signer: &Signer,
 ) -> Router {
     let own = Arc::<Ledger>::default();
-    let (admin, own_name, peers) = (admin.clone(), own_name.to_owned(), peers.clone());
+    let (members, own_name, peers) = (admin.member_updates(), own_name.to_owned(), peers.clone());
     let failed_at = Mutex::default();
     rates.share_with(Arc::new(SharedLedger {
         call,
-        admin,
+        members,
         own_name,
         peers,
         own: own.clone(),
@@ -71,7 +72,7 @@ impl SharedLedger {
 #[tessera_runtime::boxed]
 impl Bookkeeper for SharedLedger {
     async fn book(&self, booking: Booking) -> Duration {
-        let members = self.admin.members();
+        let members = self.members.current();
         let keeper = members.gateways().find(|it| it.is_ready);
         let due = match keeper.and_then(|it| Some((&it.name, it.url.as_ref()?))) {
             Some((name, _)) if *name == self.own_name => Some(self.own.book(booking)),

@@ -154,3 +154,18 @@ async fn tls_reaches_into_signed_urls_and_is_renewed_by_sighup() -> Result<()> {
     signal(Signal::HUP, node.id().context("it has ended")?)?;
     eventually("it is renewed", async || Ok(renewed.get(&probe).send().await.is_ok())).await
 }
+
+/// One flipped bit in SQLite's log loses every commit after it.
+#[tokio::test]
+async fn a_node_that_stops_in_order_leaves_no_commit_in_its_log() -> Result<()> {
+    let legacy = lab_cluster::LegacyHub::start_with(&[]).await?;
+    for options in [Node::options(), Node::options().legacy(&legacy.url)] {
+        let mut node = options.start().await?;
+        let log = node.data().join("metadata.sqlite-wal");
+        node.operator.create_token("ada").await?;
+        assert!(log.exists());
+        assert!(node.process.terminate().await?.success());
+        assert!(!log.exists());
+    }
+    Ok(())
+}
