@@ -28,6 +28,10 @@ The flags have left `.cargo/config.toml`, so the tests run what users install. E
 The first row would have dropped it, but most users have a journal. SQLite lets a program replace many system calls, though not this one.
 Compiling SQLite twice would have meant copying its crate's twenty flags, and having the linker replace `fsync` would have changed every other sync too.
 
+## The check
+
+`cargo install --locked --git file://… tessera` of 7b304410 was run outside the checkout. With that program, `tessera-lab bench --gbps 2 --estate 2GB` had every pull on time, at 3.47 Gb/s for each busy core, in one run on a busy machine.
+
 ## Packages
 
 Every dependency within the workspace has a version. Cargo finds only publishable members when it packages their dependents, so the laboratory's libraries lost `publish = false` too.

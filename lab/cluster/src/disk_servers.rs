@@ -1,5 +1,6 @@
 //! Disk servers beside a node whose metadata is embedded, for tests that need disks but no etcd.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -66,6 +67,14 @@ impl DiskServers {
             .args([Path::new("--disk"), &disk, Path::new("--data"), data])
             .envs(Self::KEYS);
         Ok(launch.ready_when(Ready::Listening(address)))
+    }
+
+    /// Where the servers listen.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.servers.iter().filter_map(|server| match server.launch.ready {
+            Ready::Listening(address) => Some(address),
+            _ => None,
+        })
     }
 
     /// The folder of one server's disk.

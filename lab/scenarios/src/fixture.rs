@@ -15,18 +15,21 @@
 //! Each of Ada's has `model.bin`, `README.md` and `purged.bin` on `main`. Before any switch, it got the
 //! branch `dev` and the tag `v1` with a message through a gateway, and `purged.bin` was purged.
 //! [`FIRST`] and [`SECOND`] lost the message. [`FOURTH`] and later ones cannot purge before a switch, so they still have that file.
+//! From [`SEVENTH`] on, git has pushed the branch `by-git` and the tag `v3` to `ada/switched`, with a link and an executable file.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use lab_cluster::{ADMIN_TOKEN, LegacyHub, Node, NodeOptions};
+use lab_cluster::{ADMIN_TOKEN, DiskServers, LegacyHub, Node, NodeOptions};
 use lab_driver::{Client, Protocol};
 use reqwest::Method;
 use serde_json::Value;
 use tempfile::TempDir;
 use tessera_chunking::Sha256;
+
+use crate::GitClone;
 
 /// Version 0.1.
 pub const FIRST: &str = "0dca324";
@@ -40,6 +43,10 @@ pub const FOURTH: &str = "0.2.0";
 pub const FIFTH: &str = "f4b1c68";
 /// The last release at format level 4, and without git's objects.
 pub const SIXTH: &str = "0.3.0";
+/// The first release at format level 5.
+pub const SEVENTH: &str = "0.4.0";
+/// The same, with its packs on three of its own disks.
+pub const SEVENTH_ON_DISKS: &str = "0.4.0-disks";
 
 /// A fresh copy of what one release stored, and its legacy hub, which is running.
 #[derive(Debug)]
@@ -55,13 +62,7 @@ pub struct Fixture {
 impl Fixture {
     /// Unpacks the store of `release`, and starts its hub with these further arguments.
     pub async fn unpack(release: &str, hub_arguments: &[&str]) -> Result<Self> {
-        let archive = format!("{}/fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
-        let extract = |into: &Path, arguments: &[&str]| {
-            std::fs::create_dir_all(into)?;
-            lab_tools::run(
-                Command::new("tar").args(["-xzf", &archive, "-C"]).arg(into).args(arguments),
-            )
-        };
+        let extract = |into: &Path, arguments: &[&str]| extract(release, into, arguments);
         let (folder, data) = (TempDir::new()?, TempDir::with_prefix("tessera-data-")?);
         extract(folder.path(), &["contents.json", "store.backup"])?;
         extract(data.path(), &["--strip-components=1", "store"])?;
@@ -79,6 +80,30 @@ impl Fixture {
     /// A node on the store, in front of its hub.
     pub fn node(&self) -> NodeOptions {
         Node::options().data(self.data.clone()).legacy(&self.legacy.url)
+    }
+
+    /// Serves the disks of [`SEVENTH_ON_DISKS`], for the store in `data`.
+    pub async fn serve_disks(data: Arc<TempDir>) -> Result<DiskServers> {
+        let mut disks = DiskServers::start(0).await?;
+        disks.data = data;
+        for number in 0..3 {
+            let member = format!("disks/disk-{number}");
+            extract(SEVENTH_ON_DISKS, &disks.disk(number), &["--strip-components=2", &member])?;
+            disks.servers.push(disks.launch(number, disks.data.path())?.start().await?);
+        }
+        Ok(disks)
+    }
+
+    /// Insists that a clone is sound, and has the ids that the release gave to git.
+    pub async fn ensure_same_clones(&self, node: &Node) -> Result<()> {
+        for (repository, refs) in self.contents["git_refs"].as_object().into_iter().flatten() {
+            let clone = GitClone::new(node, repository, ADMIN_TOKEN, "--mirror").await?;
+            let found = clone.run("git fsck --strict; echo $(git show-ref --dereference)").await?;
+            for line in refs.as_array().context("no refs")? {
+                ensure!(found.contains(&text(line).replace('\t', " ")), "{line} is not in {found}");
+            }
+        }
+        Ok(())
     }
 
     /// The backup that the release made of the same store.
@@ -117,6 +142,13 @@ impl Fixture {
         }
         Ok(())
     }
+}
+
+fn extract(release: &str, into: &Path, arguments: &[&str]) -> Result<()> {
+    let archive = format!("{}/fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    std::fs::create_dir_all(into)?;
+    lab_tools::run(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(into).args(arguments))
+        .map(drop)
 }
 
 async fn ensure_stored(client: &Client, file: &Value) -> Result<()> {

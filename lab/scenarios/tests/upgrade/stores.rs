@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use lab_cluster::{Node, binary};
+use lab_cluster::{DiskServers, Node, binary};
 use lab_driver::{Client, Protocol};
 use lab_scenarios::ensure_file;
 use lab_scenarios::files::noise;
@@ -43,6 +43,35 @@ async fn splits(release: &str) -> Result<()> {
     finish_migration(fixture, &node).await
 }
 
+/// The disks' servers have new addresses. An unpacked store is a copy, so it too must claim them.
+async fn claims_its_disks(from_backup: bool) -> Result<()> {
+    let fixture = Fixture::unpack(fixture::SEVENTH_ON_DISKS, &[]).await?;
+    let backup = fixture.backup().display().to_string();
+    let (data, claim) = match from_backup {
+        true => (Arc::new(tempfile::tempdir()?), vec!["restore", &backup]),
+        false => (fixture.data.clone(), vec!["take-over"]),
+    };
+    let disks = Fixture::serve_disks(data).await?;
+    for verb in [&claim[..], &["release"]] {
+        let mut command = std::process::Command::new(binary("tessera")?);
+        command.arg("backup").args(verb).args(["--objects=disks", "--data"]).arg(disks.data.path());
+        command.args(disks.addresses().map(|it| format!("--disk-server={it}")));
+        lab_tools::run(command.envs(DiskServers::KEYS))?;
+    }
+    let node = disks.node().legacy(&fixture.legacy.url).start().await?;
+    finish_migration(fixture, &node).await
+}
+
+#[tokio::test]
+async fn a_store_on_its_own_disks_opens_whole_and_finishes_its_migration() -> Result<()> {
+    claims_its_disks(false).await
+}
+
+#[tokio::test]
+async fn a_backup_and_its_disks_restore_whole_and_finish_their_migration() -> Result<()> {
+    claims_its_disks(true).await
+}
+
 async fn finish_migration(mut fixture: Fixture, node: &Node) -> Result<()> {
     let operator = &node.operator;
     fixture.ensure_whole(&node.url).await?;
@@ -61,6 +90,7 @@ async fn finish_migration(mut fixture: Fixture, node: &Node) -> Result<()> {
     operator.run(&["gc", "run", "--grace=0s"]).await?;
     operator.run(&["check", "--read-data"]).await?;
     ensure_file(&model, "main", "next.bin", &noise(1, 100_000)).await?;
+    fixture.ensure_same_clones(node).await?;
     fixture.ensure_whole(&node.url).await
 }
 
@@ -93,3 +123,4 @@ release!(third_release, fixture::THIRD);
 release!(fourth_release, fixture::FOURTH);
 release!(fifth_release, fixture::FIFTH);
 release!(sixth_release, fixture::SIXTH);
+release!(seventh_release, fixture::SEVENTH);
