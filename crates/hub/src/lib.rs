@@ -74,6 +74,7 @@ pub use self::content::Frames;
 pub use access::RequestedAccess;
 pub use chunks::{IssuedPass, Pass};
 pub use commit::{CommitHeader, Draft, Operation};
+pub use concurrent_delete::leaves_doubt;
 pub use download::{ContentTicket, Resolved};
 pub use error::{Error, Result};
 pub use git::{access as git_access, words as git_words};

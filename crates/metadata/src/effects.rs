@@ -38,6 +38,12 @@ impl Effects {
         Self::default().watch(work)
     }
 
+    /// Says that no client can see what the current request has written, since the one repository that it
+    /// wrote to has been deleted without it. No [`Effect`] of the request may still be in doubt.
+    pub fn void_current() {
+        CURRENT.try_with(|effects| effects.count.store(0, SeqCst)).ok();
+    }
+
     /// Whether there are any.
     pub fn may_have_written(&self) -> bool {
         self.count.load(SeqCst) > 0

@@ -7,11 +7,12 @@
 //! - A later switch will list it. After the write landed and was recorded (`write_log.rs`), the
 //!   repository was not sealed, or the note that delays a switch (`pending_writes.rs`) still existed.
 //! - The refs as they stood at the switch show its effect.
-//! - The incarnation that it was sent to has been deleted since, and the write
+//! - The incarnation that it was sent to has been deleted since, beyond recall, and the write
 //!   cannot have conflicted with one that was made here after a switch.
 //! - It is a commit whose branch was deleted before the switch, and it has been imported by its id.
 //!
 //! A write that the legacy hub has made is never answered with a refusal, since a restore could show it.
+//! Only a commit that nobody has seen may be told that its repository has been deleted, which a restore repeats.
 //!
 //! Invariant (fresh): the legacy hub's answer to a read is used only if the repository was unsealed
 //! after it, or was only sealed and the answer is one that the switch must keep
@@ -34,7 +35,7 @@ use tessera_metadata::{Effect, Metadata, Transaction};
 use tessera_migration::{Orders, Seals, is_legacy, is_sealed, is_switched};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, fault};
-use tessera_store::Store;
+use tessera_store::{RepositoryId, Store};
 use tokio::time::{Instant, sleep};
 
 use crate::authority::full_metadata::Unrecorded;
@@ -66,7 +67,7 @@ pub enum Forwarded {
     /// It had no effect, and the repository is ours now. Make it here.
     Ours,
     /// This commit landed after the switch had looked. Apply it anew, and then say
-    /// that it was. It may never be called refused, since the legacy hub has it.
+    /// that it was. It may not be called refused while its repository lives, since the legacy hub has it.
     Missed(CommitId),
 }
 
@@ -420,6 +421,12 @@ impl ForwardingRule {
         // This comes second, because a deletion clears away what the switch saw.
         let is_deleted = patiently(|| async { Ok(self.catalog.find(to.id).await?.is_none()) });
         if !creates && is_deleted.await? {
+            // A rename or an undelete goes on from what the switch saw, and would lack this commit.
+            if let (Some(commit), Ok(false)) = (commit, &saw)
+                && patiently(|| self.is_outlived(to.id)).await?
+            {
+                return Ok(Forwarded::Missed(commit));
+            }
             let may_stand = saw.unwrap_or(false)
                 || patiently(|| self.deletion_hides_no_conflict(&to, write, condition)).await?;
             return if may_stand {
@@ -442,6 +449,11 @@ impl ForwardingRule {
         }
         self.metrics.missed_writes.inc();
         commit.map(Forwarded::Missed).ok_or(Error::CrossedTheSwitch)
+    }
+
+    /// Whether an incarnation that has ended was renamed here, or can be undeleted.
+    async fn is_outlived(&self, id: RepositoryId) -> Result<bool> {
+        Ok(self.catalog.follow_to_the_end(id).await?.is_some())
     }
 
     /// The commit that a legacy ref leads to. A tag may be listed by its own id, or lead to none.

@@ -8,6 +8,7 @@ use lab_driver::{Edit, Repository};
 use lab_scenarios::overtake;
 use tessera_catalog::{LateCommit, RepositoryRecord};
 
+use crate::git::rename;
 use crate::world::{NOTE, Setup, World, ensure_file, ensure_head, status, texts, write_note};
 
 const ID: &str = "ada/model";
@@ -52,6 +53,54 @@ async fn a_commit_that_the_hub_has_made_is_never_called_refused() -> Result<()> 
         Ok(())
     });
     futures::future::try_join_all(runs).await.map(drop)
+}
+
+/// Has a commit land on the legacy hub after the switch, and holds it at `gate` during `meanwhile`.
+async fn miss_the_switch(
+    world: &World,
+    gate: &str,
+    meanwhile: impl Future<Output = Result<()>>,
+) -> Result<u16> {
+    let model = world.old_model(ID).await?;
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let landed = world.gateway.gates.close(gate)?;
+    let late =
+        async { Ok(overtake(on_its_way, write_note(&model, "late"), world.switch_all()).await?.0) };
+    let late: Result<_> = overtake(landed, late, meanwhile).await?.0;
+    Ok(status(late?))
+}
+
+const GATES_AFTER_LANDING: [&str; 2] = ["write-after-forward", "commit-before-applying-anew"];
+
+#[tokio::test]
+async fn a_commit_that_misses_the_switch_of_a_repository_which_is_then_deleted_gets_a_404()
+-> Result<()> {
+    for gate in GATES_AFTER_LANDING {
+        let world = World::start().await?;
+        let model = world.model(ID);
+        assert_eq!(
+            miss_the_switch(&world, gate, async { Ok(model.delete().await?) }).await?,
+            404,
+            "{gate}"
+        );
+        world.gateway.operator.run(&["undelete", ID]).await?;
+        ensure_file(&model, "main", NOTE, b"first").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_that_misses_the_switch_and_a_rename_is_not_acknowledged() -> Result<()> {
+    for gate in GATES_AFTER_LANDING {
+        let world = World::start().await?;
+        let rename = async {
+            ensure!(rename(world.model(ID).client(), ID, "ada/renamed").await == 200);
+            Ok(())
+        };
+        assert_eq!(miss_the_switch(&world, gate, rename).await?, 503, "{gate}");
+        ensure_file(&world.model("ada/renamed"), "main", NOTE, b"first").await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
