@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use tessera_objects::Payload;
 
 use crate::{
-    Description, Disk, Error, Fill, Load, Mended, Object, Result, Summary, VolumeId, VolumeRecord,
+    Description, Disk, DiskId, Error, Fill, Load, Mended, Object, Recalled, Result, Summary,
+    VolumeId, VolumeRecord,
 };
 
 /// A call, without the bytes that go with it.
@@ -31,6 +32,7 @@ pub enum Request {
     HastenMark,
     Inspect { volume: VolumeId, name: String, may_decline: bool },
     Load { volume: Option<VolumeId> },
+    Recall { disk: DiskId },
 }
 
 /// An answer, without the bytes that go with it.
@@ -46,6 +48,7 @@ pub enum Reply {
     Description(Description),
     Records(Vec<VolumeRecord>),
     Load(Load),
+    Recalled(Recalled),
 }
 
 impl Request {
@@ -67,6 +70,7 @@ impl Request {
             Self::HastenMark => "hasten_mark",
             Self::Inspect { .. } => "inspect",
             Self::Load { .. } => "load",
+            Self::Recall { .. } => "recall",
         }
     }
 }
@@ -178,5 +182,9 @@ impl<L: Line> Disk for L {
 
     async fn hasten_mark(&self) -> Result<()> {
         self.call(Request::HastenMark, Payload::new()).await.map(drop)
+    }
+
+    async fn recall(&self, disk: DiskId) -> Result<Recalled> {
+        ask!(self, Request::Recall { disk }, Recalled)
     }
 }

@@ -89,6 +89,20 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Has the disk make its next mark now, and so notice that its store has been restored.
     async fn hasten_mark(&self) -> Result<()>;
+
+    /// What this disk's metadata store has now of another disk. It fails until this one has proved its age.
+    async fn recall(&self, disk: DiskId) -> Result<Recalled>;
+}
+
+/// What one metadata store has of a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recalled {
+    /// The store's id.
+    pub store: u128,
+    /// Its epoch.
+    pub epoch: u64,
+    /// The disk's latest mark there, if it has a record.
+    pub mark: Option<u128>,
 }
 
 /// The way to each disk.

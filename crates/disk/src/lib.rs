@@ -21,7 +21,7 @@ mod wire;
 pub use bay::{Bay, MARK_INTERVAL};
 pub use calls::{Line, Reply, Request};
 pub use contract::{
-    Connector, Description, Disk, Fill, Load, MAX_OBJECT_BYTES, Mended, Object, Summary,
+    Connector, Description, Disk, Fill, Load, MAX_OBJECT_BYTES, Mended, Object, Recalled, Summary,
 };
 pub use disk_record::{DiskRecord, DiskState, Proof, Site, Space};
 pub use error::{Error, Result};

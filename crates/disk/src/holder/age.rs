@@ -95,10 +95,19 @@ impl Holder {
         let _when_the_caller_leaves = abandoned.clone().drop_guard();
         self.change(move |holder| async move {
             let _turn = holder.marking.lock().await;
+            let compare = || async {
+                let comparison = holder.compare_with_others(&membership);
+                abandoned.run_until_cancelled(comparison).await.ok_or_else(given_up)?
+            };
+            // The next mark would take the last one for the store's, and the original would then be behind.
+            compare().await?;
             loop {
                 if let Some(verdict) = holder.try_to_mark(&membership, &abandoned).await? {
                     if holder.membership().is_ok_and(|it| it.identity != membership.identity) {
                         holder.forget_proof();
+                    }
+                    if verdict == Verdict::Current && compare().await? {
+                        holder.is_vouched_for.store(true, SeqCst);
                     }
                     *holder.proved.lock() = (verdict == Verdict::Current).then_some(membership);
                     return Ok(verdict);
@@ -115,7 +124,6 @@ impl Holder {
         abandoned: &CancellationToken,
     ) -> Result<Option<Verdict>> {
         let (Membership { metadata, identity, .. }, key) = (membership, DiskRecord::key(self.id));
-        let given_up = || Error::unavailable("nobody waits for this mark");
         let read = futures::future::try_join(metadata.get(&key), metadata.stored_identity());
         let (seen, stored) = abandoned.run_until_cancelled(read).await.ok_or_else(given_up)??;
         if stored.is_some_and(|it| it.store == identity.store && it.epoch > identity.epoch) {
@@ -189,4 +197,8 @@ impl Holder {
         self.forget_proof();
         Err(Error::NoSuchDisk { disk: self.id })
     }
+}
+
+fn given_up() -> Error {
+    Error::unavailable("nobody waits for this mark")
 }

@@ -9,6 +9,7 @@ mod load;
 mod mending;
 mod objects;
 mod reads;
+mod same_store;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -73,6 +74,8 @@ pub(crate) struct Holder {
     shared_check: SharedCheck,
     /// Whether something has not read back as it was written. From then on everything is read back.
     has_miswritten: AtomicBool,
+    /// Whether another machine's disk has seen one of its marks, since it was last without a proof.
+    is_vouched_for: AtomicBool,
     /// The store to which it has proved its age.
     proved: Mutex<Option<Membership>>,
     volumes: Mutex<BTreeMap<VolumeId, Arc<Volume>>>,
@@ -88,7 +91,8 @@ impl Holder {
         let volumes = Mutex::new(Volume::load_all(&medium, label.store).await?);
         let (id, label) = (label.id, Mutex::new(label));
         let shelf = Shelf::new(medium.bucket.clone(), &id.to_string());
-        let (marking, shared_check, has_miswritten, proved, is_retired) = Default::default();
+        let (marking, shared_check, has_miswritten, is_vouched_for, proved, is_retired) =
+            Default::default();
         Ok(Some(Arc::new(Self {
             id,
             start: tessera_runtime::random(),
@@ -101,6 +105,7 @@ impl Holder {
             marking,
             shared_check,
             has_miswritten,
+            is_vouched_for,
             proved,
             volumes,
             is_retired,
@@ -115,6 +120,7 @@ impl Holder {
 
     pub(crate) fn forget_proof(&self) {
         *self.proved.lock() = None;
+        self.is_vouched_for.store(false, SeqCst);
         self.volumes.lock().values().for_each(|it| it.is_followed.store(false, SeqCst));
     }
 
@@ -195,6 +201,7 @@ impl Holder {
                 return Ok((Reply::Done, answer.await?.into()));
             }
             Request::HastenMark => Reply::Done,
+            Request::Recall { disk } => Reply::Recalled(self.membership()?.recall(disk).await?),
         };
         Ok((reply, Payload::new()))
     }

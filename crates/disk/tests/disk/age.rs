@@ -153,6 +153,47 @@ async fn after_a_restore_disks_keep_their_ids_and_tell_the_store_of_their_volume
     assert_eq!(rig.disk(0).list(later, "").await.unwrap().len(), 1);
 }
 
+/// A store with the same records of disks.
+async fn clone_of(rig: &Rig) -> Membership {
+    let metadata = Metadata::in_memory(4);
+    for record in DiskRecord::all(&rig.membership.metadata).await.unwrap() {
+        metadata.put(&DiskRecord::key(record.id), &record).await.unwrap();
+    }
+    Membership { metadata, ..rig.membership.clone() }
+}
+
+#[tokio::test]
+async fn a_disk_that_is_given_a_clone_of_its_store_refuses_it_and_can_return_to_the_original() {
+    let mut rig = Rig::in_memory().await;
+    let (volume, id, clone) = (rig.volume().await, rig.id(0), clone_of(&rig).await);
+    rig.write(volume, "a", 5).await;
+    for _ in 0..3 {
+        rig.restart(0, rig.buckets[0].clone()).await;
+        let outcome = rig.bays[0].prove(&clone).await;
+        assert!(matches!(outcome, Err(Error::Misconfigured { .. })), "{outcome:?}");
+        assert!(!rig.disk(0).describe().await.unwrap().is_proved);
+    }
+    rig.prove(0).await.unwrap();
+    assert_eq!(rig.id(0), id);
+    rig.write(volume, "b", 5).await;
+}
+
+#[tokio::test]
+async fn a_disk_that_starts_first_and_on_a_clone_leaves_it_once_the_others_are_up() {
+    let mut rig = Rig::in_memory().await;
+    let (id, clone) = (rig.id(0), clone_of(&rig).await);
+    for number in 0..4 {
+        rig.restart(number, rig.buckets[number].clone()).await;
+    }
+    rig.bays[0].prove(&clone).await.unwrap();
+    for number in 1..4 {
+        rig.prove(number).await.unwrap();
+    }
+    assert!(matches!(rig.bays[0].prove(&clone).await, Err(Error::Misconfigured { .. })));
+    rig.prove(0).await.unwrap();
+    assert_eq!(rig.id(0), id);
+}
+
 /// A store that has been lost, and answers nothing.
 struct Gone;
 
