@@ -3,6 +3,7 @@
 use crate::deletions::{DELETIONS, PROOF};
 use crate::log_copies::{ETCD_ADDRESSES, LASTING_LOGS};
 use crate::markers::MARKERS;
+use crate::owner::CLAIMS;
 
 /// The topics whose entries never get other bytes.
 const WRITTEN_ONCE: &[&str] = &["backups", "backup-parts", "files", "blocks"];
@@ -26,6 +27,7 @@ impl Protection {
         let topic = name.strip_prefix(MARKERS).and_then(|it| it.split_once('/'));
         match topic.map(|(topic, _)| topic) {
             None if name.starts_with(DELETIONS) && !name.starts_with(PROOF) => Self::FromChange,
+            None if name.starts_with(CLAIMS) => Self::FromRemoval,
             None | Some(ETCD_ADDRESSES) => Self::None,
             Some(topic) if WRITTEN_ONCE.contains(&topic) => Self::FromChange,
             Some(topic) if topic == DISKS || LASTING_LOGS.contains(&topic) => Self::FromRemoval,

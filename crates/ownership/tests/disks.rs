@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use tessera_disk::{DiskRecord, MemoryDisks};
+use tessera_disk::{DiskRecord, Medium, MemoryDisks, Site};
 use tessera_metadata::{Identity, Metadata};
+use tessera_objects::MemoryBucket;
 use tessera_ownership::{DiskPlaces, Error};
 use tessera_runtime::{ErrorKind, simulation};
 
@@ -35,4 +36,27 @@ async fn a_store_that_most_of_its_disks_have_outlived_is_told_so_and_does_not_wa
         disks.stop(machine).await;
     }
     assert_eq!(places.open().await.unwrap_err().kind(), ErrorKind::Retry);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_logs_take_every_write_while_their_servers_get_new_addresses_in_turn() {
+    let _simulation = simulation::enter(1, None);
+    let (metadata, disks) = (Metadata::in_memory(4), MemoryDisks::default());
+    let machines = ["a", "b", "c", "d", "e"].map(|it| (it, Arc::new(MemoryBucket::default())));
+    let start = async |scheme: &str, machine: &str, bucket: &Arc<MemoryBucket>| {
+        let address = format!("{scheme}://{machine}");
+        let site = Site { address, machine: machine.into(), ..Site::default() };
+        let bay = disks.start(site, Medium::roomy(bucket.clone())).await.unwrap();
+        disks.join(&bay, &metadata, IDENTITY).await.unwrap();
+    };
+    for (machine, bucket) in &machines {
+        start("tcp", machine, bucket).await;
+    }
+    let places = DiskPlaces::new(metadata.clone(), 0, Arc::new(disks.clone()));
+    places.open().await.unwrap();
+    for (machine, bucket) in &machines {
+        disks.stop(&format!("tcp://{machine}")).await;
+        places.bucket().put(machine, "text".into()).await.unwrap();
+        start("tls", machine, bucket).await;
+    }
 }

@@ -15,10 +15,11 @@ use tessera_runtime::fault;
 use tokio::time::timeout;
 
 use crate::copies::{ENTRIES_AT_ONCE, Latest, Listing, merge, unexpected};
+use crate::list::can_be_places;
 use crate::protocol::{Call, Outcome, Standing};
 use crate::quorum::{Answer, Attempt, Failure, GRACE, View, believed, gather, unavailable};
 use crate::sweep::FORGOTTEN_AT_ONCE;
-use crate::{COPIES, MOST_PLACES, Member, PlaceList, PlacesBucket};
+use crate::{COPIES, Member, PlaceList, PlacesBucket};
 
 /// A change goes round again if it learns that a later list was published than it began with.
 const ATTEMPTS: usize = 3;
@@ -37,8 +38,8 @@ impl PlacesBucket {
     }
 
     async fn change_with(&self, members: Vec<Member>, accepts_loss: bool) -> Result<PlaceList> {
-        let machines = BTreeSet::from_iter(members.iter().map(|it| &it.machine));
-        if machines.len() != members.len() || !(COPIES..=MOST_PLACES).contains(&members.len()) {
+        if !can_be_places(&members) {
+            let machines = BTreeSet::from_iter(members.iter().map(|it| &it.machine));
             let cause =
                 format!("the logs need disks on three machines, and have {}", machines.len());
             return Err(Error::Unavailable { cause });

@@ -1,10 +1,12 @@
 //! The list of the disks that are places, and how its members are chosen.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_objects::Result;
+use tokio::time::Instant;
 
 /// A write needs so many places, and a list has no fewer.
 pub const COPIES: usize = 3;
@@ -54,8 +56,8 @@ pub struct PlaceList {
 }
 
 impl PlaceList {
-    /// So many places always include one that has each acknowledged write. A list comes over the wire, and may be
-    /// too short to be real. That takes more places than it has, so it proves no absence.
+    /// So many places always include one that has each acknowledged write. No shelf takes a list that is
+    /// too short, but answers come over the wire. Such a list takes more places than it has, so it proves no absence.
     pub fn to_meet_every_write(&self) -> usize {
         let places = self.members.len();
         places.checked_sub(COPIES).unwrap_or(places) + 1
@@ -65,6 +67,12 @@ impl PlaceList {
     pub fn has(&self, disk: &str) -> bool {
         self.members.iter().any(|it| it.disk == disk)
     }
+}
+
+/// Whether these disks are enough for a list, not too many, and each on a machine of its own.
+pub(crate) fn can_be_places(members: &[Member]) -> bool {
+    let machines = BTreeSet::from_iter(members.iter().map(|it| &it.machine));
+    machines.len() == members.len() && (COPIES..=MOST_PLACES).contains(&members.len())
 }
 
 /// The way to one disk's [`Shelf`](crate::Shelf).
@@ -88,6 +96,11 @@ pub trait Directory: Send + Sync + 'static {
 
     /// The way to a disk. It is called for each request.
     fn link(&self, member: &Member) -> Arc<dyn PlaceLink>;
+
+    /// Looks up where these disks are now, and returns whether any has been found to have moved since `began`.
+    async fn have_moved(&self, _members: &[Member], _began: Instant) -> bool {
+        false
+    }
 }
 
 /// The best list among `fit` disks, which come in the order of preference. It is on as many machines as

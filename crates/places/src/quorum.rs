@@ -262,7 +262,7 @@ impl PlacesBucket {
     {
         let (mut pause, mut deadline) = (Duration::ZERO, None);
         loop {
-            let view = self.view();
+            let (view, began) = (self.view(), Instant::now());
             let failure = match view.list {
                 None => unavailable("the logs have no disks yet; that needs three machines").into(),
                 Some(_) => match attempt(view.clone()).await {
@@ -286,14 +286,19 @@ impl PlacesBucket {
                     pause = (pause + PAUSE).min(GRACE);
                     let _the_next_attempt_shows = timeout(GRACE, self.list_of_places()).await;
                 }
-                // Every place that we knew may have been replaced.
+                // Every place that we knew may have been replaced, or have another address.
                 Failure::Error(error @ Error::Unavailable { .. }) => {
-                    let published = timeout(PATIENCE, self.0.directory.published()).await;
+                    let (published, have_moved) = futures::join!(
+                        timeout(PATIENCE, self.0.directory.published()),
+                        timeout(PATIENCE, self.0.directory.have_moved(view.members(), began)),
+                    );
                     match published {
                         Ok(Err(error)) if view.list.is_none() => return Err(error),
                         published => self.learn_list(published.ok().and_then(Result::ok).flatten()),
                     }
-                    if self.view().number() == view.number() {
+                    if self.view().number() == view.number()
+                        && (have_moved != Ok(true) || is_late())
+                    {
                         return Err(error);
                     }
                 }

@@ -164,8 +164,8 @@ impl Store {
             async move { DurableLog { objects: &objects, topic: TOPIC }.add_bytes(&name, entry).await }
         };
         let (began, mut outcome) = (Instant::now(), add().await);
-        // Old clients retry nothing, so a place that is slow, and has not refused, is waited for.
-        while outcome.is_err() && (PATIENCE..LONGEST_WAIT).contains(&began.elapsed()) {
+        // Old clients retry nothing, so a place that is slow or restarting is waited for.
+        while outcome.is_err() && began.elapsed() < LONGEST_WAIT {
             outcome = join(add(), sleep(RETRY_PAUSE)).await.0;
         }
         if outcome.is_err() {

@@ -1,6 +1,7 @@
 //! The record of which disks are the places, and the way to them.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,8 +76,15 @@ pub(super) fn unavailable(cause: impl ToString) -> Error {
 pub(super) struct Addresses {
     pub(super) connector: Arc<dyn Connector>,
     metadata: Option<Metadata>,
-    /// Each with when its record was last asked for.
-    known: Arc<Mutex<BTreeMap<DiskId, (String, Instant)>>>,
+    known: Arc<Mutex<BTreeMap<DiskId, Address>>>,
+}
+
+struct Address {
+    url: String,
+    /// When the disk's record was last asked for.
+    asked_at: Instant,
+    /// When this took the place of another address.
+    moved_at: Option<Instant>,
 }
 
 impl Addresses {
@@ -85,7 +93,10 @@ impl Addresses {
     }
 
     pub(super) fn note(&self, disk: &DiskRecord) {
-        self.known.lock().insert(disk.id, (disk.site.address.clone(), Instant::now()));
+        let (url, now, mut known) = (disk.site.address.clone(), Instant::now(), self.known.lock());
+        let moved_at =
+            known.get(&disk.id).and_then(|it| if it.url == url { it.moved_at } else { Some(now) });
+        known.insert(disk.id, Address { url, asked_at: now, moved_at });
     }
 
     pub(super) fn link(&self, member: &Member) -> Arc<dyn PlaceLink> {
@@ -95,10 +106,15 @@ impl Addresses {
     /// Reads a disk's record in the background, unless that has just been done.
     fn doubt(&self, disk: &DiskRecord) {
         let Some(metadata) = self.metadata.clone() else { return };
-        if self.known.lock().get(&disk.id).is_some_and(|(_, at)| at.elapsed() < RECORD_INTERVAL) {
-            return;
+        let now = Instant::now();
+        match self.known.lock().entry(disk.id) {
+            Entry::Occupied(known) if now - known.get().asked_at < RECORD_INTERVAL => return,
+            Entry::Occupied(known) => known.into_mut().asked_at = now,
+            Entry::Vacant(unknown) => {
+                let url = disk.site.address.clone();
+                unknown.insert(Address { url, asked_at: now, moved_at: None });
+            }
         }
-        self.note(disk);
         let (addresses, key) = (self.clone(), DiskRecord::key(disk.id));
         tokio::spawn(async move {
             if let Ok(Some(record)) = metadata.get(&key).await {
@@ -117,8 +133,8 @@ struct Link {
 impl PlaceLink for Link {
     async fn ask(&self, request: Bytes) -> Result<Bytes> {
         let mut record = record_of(&self.member).map_err(unavailable)?;
-        if let Some((address, _)) = self.addresses.known.lock().get(&record.id) {
-            record.site.address.clone_from(address);
+        if let Some(known) = self.addresses.known.lock().get(&record.id) {
+            record.site.address.clone_from(&known.url);
         }
         let disk = self.addresses.connector.connect(&record);
         let mut call = disk.ask_place(request);
@@ -173,5 +189,14 @@ impl Directory for StoreDirectory {
 
     fn link(&self, member: &Member) -> Arc<dyn PlaceLink> {
         self.addresses.link(member)
+    }
+
+    async fn have_moved(&self, members: &[Member], began: Instant) -> bool {
+        let ids = Vec::from_iter(members.iter().filter_map(|it| it.disk.parse().ok()));
+        let keys = Vec::from_iter(ids.iter().copied().map(DiskRecord::key));
+        let records = self.metadata.get_many(&keys).await.unwrap_or_default();
+        records.iter().flatten().for_each(|it| self.addresses.note(&it.value));
+        let known = self.addresses.known.lock();
+        ids.iter().filter_map(|id| known.get(id)).any(|it| it.moved_at >= Some(began))
     }
 }

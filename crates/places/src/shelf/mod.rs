@@ -2,7 +2,7 @@
 //!
 //! Invariant (saved): once a shelf has answered a request that closes it or raises its floor, no write
 //! from before that takes effect there. It has synced whatever it has answered. A sender who may not delete
-//! can neither take a protected entry from it, nor begin to replace its list.
+//! can neither take a protected entry from it, nor begin to replace its list, nor give it one that it has not promised.
 
 mod files;
 
@@ -19,6 +19,7 @@ use tessera_runtime::{KeyedMutex, Reserve, fault};
 use tokio::sync::RwLock;
 
 use self::files::Files;
+use crate::list::can_be_places;
 use crate::protocol::{Call, Content, Entry, Outcome, Reply, Request, Standing, Version, encode};
 
 const PAGE_ENTRIES: usize = 1000;
@@ -71,6 +72,10 @@ impl Shelf {
             let request = postcard::from_bytes::<Request>(&request).map_err(|_| {
                 Error::Unavailable { cause: "this release cannot read the request".into() }
             })?;
+            if !has_only_real_lists(&request) {
+                let cause = "a list needs three to five disks, on different machines".into();
+                return Err(Error::Unavailable { cause });
+            }
             let reply = shelf.serve(request, sender, is_proved).await;
             if reply.as_ref().is_err_and(|it| !matches!(it, Error::Full | Error::BadName { .. })) {
                 shelf.is_loaded.store(false, SeqCst);
@@ -94,7 +99,7 @@ impl Inner {
             request.call = Call::Describe;
         }
         let mut standing = self.standing.read().await;
-        if !self.is_loaded.load(SeqCst) || after(&standing, &request) != *standing {
+        if !self.is_loaded.load(SeqCst) || after(&standing, &request, sender) != *standing {
             drop(standing);
             let mut changing = self.standing.write().await;
             if !self.is_loaded.load(SeqCst) {
@@ -102,7 +107,7 @@ impl Inner {
                 *self.index.lock() = self.files.read_index().await?;
                 self.is_loaded.store(true, SeqCst);
             }
-            let new = after(&changing, &request);
+            let new = after(&changing, &request, sender);
             if new != *changing {
                 let written = self.files.write_standing(&new).await;
                 written.inspect_err(|_| self.is_loaded.store(false, SeqCst))?;
@@ -279,6 +284,11 @@ impl Inner {
     }
 }
 
+fn has_only_real_lists(request: &Request) -> bool {
+    let proposed = if let Call::Promise { to, .. } = &request.call { Some(to) } else { None };
+    request.list.iter().chain(proposed).all(|it| can_be_places(&it.members))
+}
+
 /// Whether a request removes entries, or leads to that. Any node may make the first list.
 fn is_for_deleters(request: &Request) -> bool {
     match &request.call {
@@ -290,11 +300,13 @@ fn is_for_deleters(request: &Request) -> bool {
 }
 
 /// The standing of a shelf that has heard all that `request` says.
-fn after(standing: &Standing, request: &Request) -> Standing {
+fn after(standing: &Standing, request: &Request, sender: Sender) -> Standing {
     let mut new = standing.clone();
     new.floor = new.floor.max(request.floor);
     if let Some(list) = &request.list
         && new.list.as_ref().is_none_or(|known| known.number < list.number)
+        // A false list would hide the logs from a restore. A shelf that has missed a change hears of it from a worker.
+        && (sender == Sender::Deleter || new.promises.contains(list))
     {
         new.list = Some(list.clone());
         new.promises.retain(|it| it.number > list.number);

@@ -28,6 +28,8 @@ pub(crate) struct Disk {
     shelf: Mutex<Shelf>,
     pub(crate) state: Mutex<State>,
     pub(crate) is_proved: AtomicBool,
+    /// For whom it takes its callers.
+    pub(crate) sender: Mutex<Sender>,
 }
 
 impl Disk {
@@ -53,8 +55,8 @@ impl PlaceLink for Link {
         let (disk, state) = (self.0.clone(), *self.0.state.lock());
         let lost = || Err(Error::Unavailable { cause: "the connection broke".into() });
         let answer = async move {
-            let shelf = disk.shelf.lock().clone();
-            shelf.answer(request, Sender::Deleter, disk.is_proved.load(SeqCst)).await
+            let (shelf, sender) = (disk.shelf.lock().clone(), *disk.sender.lock());
+            shelf.answer(request, sender, disk.is_proved.load(SeqCst)).await
         };
         match state {
             State::Up => Ok(answer.await),
@@ -98,17 +100,34 @@ pub(crate) struct Cluster {
 impl Cluster {
     /// Eight disks, of which the first `places` are the list.
     pub(crate) async fn new(places: usize) -> Self {
-        Self::on((0..8).map(|_| Arc::new(MemoryBucket::default()) as _), places).await
+        Self::without_a_list().with_places(places).await
+    }
+
+    pub(crate) fn without_a_list() -> Self {
+        Self::of((0..8).map(|_| Arc::new(MemoryBucket::default()) as _))
     }
 
     pub(crate) async fn on(buckets: impl Iterator<Item = Arc<dyn Bucket>>, places: usize) -> Self {
+        Self::of(buckets).with_places(places).await
+    }
+
+    fn of(buckets: impl Iterator<Item = Arc<dyn Bucket>>) -> Self {
         let disks = Vec::from_iter(buckets.map(|files| {
             let (shelf, state) = (Shelf::new(files.clone(), "disk").into(), State::Up.into());
-            Arc::new(Disk { files, shelf, state, is_proved: true.into() })
+            Arc::new(Disk {
+                files,
+                shelf,
+                state,
+                is_proved: true.into(),
+                sender: Sender::Deleter.into(),
+            })
         }));
-        let cluster = Self { directory: directory(&disks), disks };
-        cluster.client().change(members(0..places)).await.unwrap();
-        cluster
+        Self { directory: directory(&disks), disks }
+    }
+
+    async fn with_places(self, places: usize) -> Self {
+        self.client().change(members(0..places)).await.unwrap();
+        self
     }
 
     /// The same disks, for a store with another etcd.
@@ -118,6 +137,10 @@ impl Cluster {
 
     pub(crate) fn client(&self) -> PlacesBucket {
         PlacesBucket::new(self.directory.clone())
+    }
+
+    pub(crate) fn take_callers_for(&self, sender: Sender) {
+        self.disks.iter().for_each(|disk| *disk.sender.lock() = sender);
     }
 
     pub(crate) fn set(&self, disks: impl IntoIterator<Item = usize>, state: State) {

@@ -1,6 +1,7 @@
 //! The places' bucket, on shelves in memory and in folders.
 
 mod cluster;
+mod false_lists;
 mod schedules;
 
 use std::sync::Arc;
@@ -308,6 +309,21 @@ async fn a_restore_finds_the_list_from_any_disk_that_was_ever_on_it() {
     let began = Instant::now();
     get(&restore, "entry").await.unwrap();
     assert_eq!(began.elapsed(), Duration::ZERO, "it waits for a silent place only once");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "known issue"]
+async fn known_issue_a_place_that_has_lost_a_write_unseen_hides_it_from_a_node() {
+    let cluster = Cluster::new(5).await;
+    cluster.set([3, 4], State::Down);
+    put(&cluster.client(), "entry", "text").await.unwrap();
+    for name in cluster.disks[0].entries().await {
+        cluster.disks[0].files.delete(&name).await.unwrap();
+    }
+    cluster.disks[0].restart();
+    cluster.set([3, 4], State::Up);
+    cluster.set([1, 2], State::Slow);
+    assert!(get(&cluster.client(), "entry").await.unwrap().is_some(), "known issue");
 }
 
 #[test]
