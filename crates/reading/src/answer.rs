@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::hash_checkpoints::HashCheckpoints;
 use crate::parts::BATCH_BYTES;
@@ -26,9 +26,10 @@ pub const REACH_BYTES: u64 = 2 << 30;
 /// An unchecked range waits no longer than this for any block.
 const SILENCE: Duration = Duration::from_secs(10);
 
-/// What is left of a checked range waits this long for the root, if it has at least so many bytes.
-/// Otherwise it is fetched again.
-const WAIT_FOR_ROOT: Duration = Duration::from_secs(10);
+/// What is left of a checked range waits for the root as long as it has waited for the verdict, within these bounds,
+/// and if it has at least so many bytes. Otherwise it is fetched again, so that no pull waits for a stalled write.
+const SHORTEST_WAIT_FOR_ROOT: Duration = Duration::from_millis(300);
+const LONGEST_WAIT_FOR_ROOT: Duration = Duration::from_secs(10);
 const WORTH_WAITING_BYTES: u64 = 4 << 20;
 
 /// So much of an [early](Ask::Early) range waits for the verdict.
@@ -172,6 +173,7 @@ fn early(pull: Pull, file: File, range: Range<u64>) -> Answer {
 
 /// Returns once the file has been found sound.
 async fn checked(pull: Pull, file: File, range: Range<u64>) -> Result<Answer, Stop> {
+    let began = Instant::now();
     let verdict = pull.until(|state| {
         state.verdict.clone().or((state.check == Check::GivenUp).then_some(Err(Stop::TooLong)))
     });
@@ -179,6 +181,7 @@ async fn checked(pull: Pull, file: File, range: Range<u64>) -> Result<Answer, St
         true => timeout(PATIENCE, verdict).await.unwrap_or(Err(Stop::Damaged))?,
         false => verdict.await?,
     };
+    let patience = began.elapsed().clamp(SHORTEST_WAIT_FOR_ROOT, LONGEST_WAIT_FOR_ROOT);
     let next = move |left: Option<(Pull, Range<u64>)>| {
         let (file, marks) = (file.clone(), marks.clone());
         async move {
@@ -186,7 +189,7 @@ async fn checked(pull: Pull, file: File, range: Range<u64>) -> Result<Answer, St
                 return Ok(None);
             };
             let Some(block) = pull.state().window.get(left.start).cloned() else {
-                return Ok(Some((from_elsewhere(pull, &file, marks, left).await?, None)));
+                return Ok(Some((from_elsewhere(pull, &file, marks, left, patience).await?, None)));
             };
             let passage = Passage { pieces: block.pieces_in(&left), after: None };
             let left = block.range().end..left.end;
@@ -202,10 +205,12 @@ async fn from_elsewhere(
     file: &File,
     marks: Arc<HashCheckpoints>,
     range: Range<u64>,
+    patience: Duration,
 ) -> Result<Answer, Stop> {
     if range.end - range.start >= WORTH_WAITING_BYTES {
         let import_ended = pull.until(|state| state.imported.is_none().then_some(()));
-        timeout(WAIT_FOR_ROOT, import_ended).await.ok();
+        let last_step = pull.state().imported_at;
+        timeout_at(last_step + patience, import_ended).await.ok();
     }
     if pull.state().is_stored { Err(Stop::Stored) } else { Ok(marks.fetch(file, range)) }
 }

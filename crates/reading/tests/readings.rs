@@ -174,6 +174,31 @@ async fn a_stalled_import_and_a_stalled_pull_are_left_behind_and_go_on_alone() {
     import(importer, &file, Duration::ZERO).await;
 }
 
+/// As when a disk is lost at peak: the stalled imports keep their blocks, until no memory is left for other files.
+#[tokio::test(start_paused = true)]
+async fn no_range_waits_a_second_for_an_import_whose_writes_have_stalled() {
+    let (readings, (_, file)) = (&Readings::default(), file_on(hub(200), 64));
+    let pull = |number: u8| {
+        let id = FileId { repository: RepositoryId::from_bytes([number; 16]), ..file.id };
+        let file = File { id, ..file.clone() };
+        async move {
+            sleep(Duration::from_millis(200) * number.into()).await;
+            let (began, (answer, importer)) =
+                (Instant::now(), readings.answer(&file, &checked(0..16 * MIB), true));
+            let import = async {
+                sleep(Duration::from_secs(5)).await;
+                import(importer, &file, Duration::ZERO).await;
+            };
+            let take = async { (take(answer).await, began.elapsed()) };
+            let ((taken, took), ()) = tokio::join!(take, import);
+            assert!(matches!(taken, (_, 0, None | Some(Stop::Stored))), "{taken:?}");
+            took
+        }
+    };
+    let times = futures::future::join_all((0..10).map(pull)).await;
+    assert!(times.iter().all(|it| *it < Duration::from_secs(1)), "{times:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_damaged_file_gives_no_range_and_no_end_even_if_it_is_mended_meanwhile() {
     let ((hub, file), readings) = (file_on(hub(100), 40), Readings::default());
