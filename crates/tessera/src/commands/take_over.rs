@@ -282,9 +282,15 @@ fn report(store: &Store, settled: Settled, output: Output) -> Value {
     }
     if store.objects().cells_ever().len() > 1 {
         let (copies, cells) = (store.objects().layout().copies, store.objects().cells().len());
+        let kept = match copies > cells {
+            true => format!(
+                "The backup asks for {copies} copies of each pack, but only one cell is left. Add another, \
+                 or run `tessera cell copies 1`."
+            ),
+            false => format!("Each pack is kept in {copies} of {cells} cell(s)."),
+        };
         output.note(format!(
-            "Each pack is kept in {copies} of {cells} cell(s). Apart from retirements, any `tessera cell` \
-             order since the backup must be given again."
+            "{kept} Apart from retirements, any `tessera cell` order since the backup must be given again."
         ));
     }
     output.note("Start the nodes, and run `tessera check`.");

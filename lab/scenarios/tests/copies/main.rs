@@ -142,10 +142,16 @@ fn model_at(node: &Node) -> Repository {
 }
 
 async fn backup_command(arguments: &[&str], config: &Config) -> Result<()> {
+    backup_notes(arguments, config).await.map(drop)
+}
+
+/// The same, and returns what it has printed on standard error.
+async fn backup_notes(arguments: &[&str], config: &Config) -> Result<String> {
     let mut command = Command::new(binary("tessera")?);
     let output = command.arg("backup").args(arguments).args(config.arguments()).output().await?;
-    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
+    let notes = String::from_utf8_lossy(&output.stderr).into_owned();
+    ensure!(output.status.success(), "{command:?}: {notes}");
+    Ok(notes)
 }
 
 /// Fails unless `outcome` is an error that gives `reason`.

@@ -1,11 +1,12 @@
 //! A restore finds whichever copies still stand, and the workers make up the rest.
 
-use anyhow::{Context, Result};
-use lab_s3::{Fault, S3, Verb};
+use anyhow::{Context, Result, ensure};
+use lab_s3::{Config, Fault, S3, Verb};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{ensure_file, eventually};
+use tempfile::TempDir;
 
-use crate::{COLLECT, Site, overlapping_files};
+use crate::{COLLECT, Site, backup_notes, overlapping_files, settings};
 
 #[tokio::test]
 async fn a_restore_loses_no_file_with_a_cell() -> Result<()> {
@@ -63,6 +64,20 @@ async fn a_retirement_outlasts_the_restore_of_an_earlier_backup() -> Result<()> 
     new.cells[0].edit(|objects| objects.clear());
     new.ensure_files(0..18).await?;
     new.ensure_sound().await
+}
+
+#[tokio::test]
+async fn a_restore_says_if_too_few_cells_are_left_for_the_backups_copies() -> Result<()> {
+    let mut old = Site::with_two_copies(2).await?;
+    let backup = old.back_up().await?;
+    old.run(&["cell", "copies", "1"]).await?;
+    old.run(&["cell", "retire", "0"]).await?;
+    old.node.process.kill();
+    let data = TempDir::new()?;
+    let config = Config::new(&(settings(&data) + &old.sections()), &[])?;
+    let notes = backup_notes(&["restore", &backup], &config).await?;
+    ensure!(notes.contains("asks for 2 copies of each pack, but only one cell is left"), "{notes}");
+    Ok(())
 }
 
 /// The old store has dropped the second copies, and its DELETEs arrive after the restore.
