@@ -8,20 +8,27 @@
  * One repository, and one token that is new at first. The hub may limit it there without saying so.
  *
  * Checked: no request gets more than the hub allows it. Once `verify` has let the hub go, none is refused
- * for the mark. */
+ * for the mark. A duplicate counts as made in Tessera, so the hub is never asked about it. Nobody reads it whom the
+ * hub denies its source. */
 #define READ 1
 #define WRITE 2
 
 byte allowed;                    /* by the hub, in this repository */
-bool is_switched, is_marked, hub_is_off;
+bool is_switched, is_marked, hub_is_off, has_copy;
 bool is_listed;                  /* under its owner */
 /* The token's record. `known` is the most that it has where it is untried under the owner, and `named` in this
  * repository. An examination that finds a limit has the same effect here as `named`. */
 byte rights, known = WRITE, named = WRITE, gains;
-byte cached;                     /* what a gateway's copy of that record allows */
+byte cached, cached_in_copy;     /* what a gateway's copy of that record allows, here and in the duplicate */
 
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define GIVEN MIN(rights, MIN(known, named))
+#ifdef BUG_COPY_FORGETS_ITS_SOURCE
+#define GIVEN_IN_COPY MIN(rights, known)
+#else
+#define GIVEN_IN_COPY (named < READ -> 0 : MIN(rights, known))
+#endif
+#define READ_RECORD atomic { cached = GIVEN; cached_in_copy = GIVEN_IN_COPY }
 
 proctype worker() {
 #ifdef BUG_MARKED_AFTER_THE_SWITCH
@@ -55,7 +62,7 @@ proctype sweep() {
      if :: shown < wanted -> named = shown :: else fi;
 #endif
 #ifndef BUG_NO_WAIT_FOR_GATEWAYS
-     cached = GIVEN                                    /* it waits out REVOCATION_DELAY */
+     READ_RECORD                                       /* it waits out REVOCATION_DELAY */
 #endif
   fi;
   is_marked = false
@@ -103,7 +110,13 @@ proctype verify() {
 proctype gateway() {
   byte access;
   end: do
-  :: cached = GIVEN
+  :: READ_RECORD
+#ifdef BUG_COPIED_BEFORE_THE_SWEEP
+  :: atomic { is_switched -> has_copy = true }
+#else
+  :: atomic { is_switched && !is_marked -> has_copy = true }
+#endif
+  :: atomic { has_copy && cached_in_copy > 0 -> assert(allowed >= READ) }
   :: atomic { is_switched && cached > 0 ->
        if :: access = READ :: access = cached fi;
        assert(!(hub_is_off && is_marked));

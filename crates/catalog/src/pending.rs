@@ -14,7 +14,7 @@ use tessera_runtime::Timestamp;
 use tessera_store::{Error as StoreError, RepositoryId, Retired};
 
 use crate::incarnation::Incarnation;
-use crate::{Catalog, Head, RefName, Repository, RepositoryName, Result};
+use crate::{Catalog, Head, RefName, Repository, RepositoryName, RepositoryRecord, Result};
 
 /// Marks an incarnation that has no name yet. The collector abandons one that stays idle.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,15 +94,19 @@ impl Catalog {
         Ok(())
     }
 
-    /// Makes a pending incarnation the repository `name`. Safe to repeat.
+    /// Makes a pending incarnation the repository `name`, which is a duplicate of `source`. Safe to repeat.
     pub async fn name_pending(
         &self,
         name: &RepositoryName,
         id: RepositoryId,
         private: bool,
+        source: &Repository,
     ) -> Result<Repository> {
-        let key = id.key::<Pending>();
-        self.create_with(name, id, private, |transaction, _| transaction.delete(&key)).await
+        let finish = |transaction: &mut Transaction, record: &mut RepositoryRecord| {
+            transaction.delete(&id.key::<Pending>());
+            record.taken_from = source.as_source();
+        };
+        self.create_with(name, id, private, finish).await
     }
 
     /// Deletes a pending incarnation, if its record still has the version `seen`. The collector

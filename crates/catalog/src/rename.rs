@@ -41,6 +41,13 @@ impl Repository {
     pub fn for_trials(&self) -> Self {
         if self.keeps_hub_rights { self.as_on_the_hub() } else { self.clone() }
     }
+
+    /// What [`RepositoryRecord::taken_from`] is in a copy of it that counts as made here.
+    pub fn as_source(&self) -> Option<Box<RepositoryName>> {
+        let theirs = self.for_trials();
+        let is_theirs = self.private && theirs.authority.legacy_id().is_some();
+        is_theirs.then(|| theirs.name.into()).or_else(|| self.taken_from.clone())
+    }
 }
 
 #[tessera_runtime::boxed]
@@ -73,6 +80,9 @@ impl Catalog {
                 record.made_for_local = fenced.made_for_local;
                 record.is_rescued = fenced.is_rescued;
                 record.grants.clone_from(&fenced.grants);
+                record.taken_from.clone_from(&fenced.taken_from);
+            } else {
+                record.taken_from = fenced.as_source();
             }
             transaction.delete(&heir.key::<Pending>());
             transaction.put(&heir.key(), &Inherited(fenced.id));

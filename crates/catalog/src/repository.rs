@@ -100,6 +100,9 @@ pub struct RepositoryRecord {
     /// Whether it has switched, and its owner's legacy tokens have yet to be tried on it. Until then each
     /// needs the legacy hub's yes.
     pub awaits_trials: bool,
+    /// The legacy hub's name for the private repository whose files it began with, if it is a duplicate or has
+    /// changed its owner. A legacy token that is untried there is untried here too.
+    pub taken_from: Option<Box<RepositoryName>>,
 }
 
 impl Record for RepositoryRecord {
@@ -125,6 +128,7 @@ impl RepositoryRecord {
             on_the_hub: None,
             keeps_hub_rights: false,
             awaits_trials: false,
+            taken_from: None,
         }
     }
 
@@ -362,6 +366,7 @@ impl Catalog {
                 on_the_hub: None,
                 keeps_hub_rights: false,
                 awaits_trials: false,
+                taken_from: None,
             };
             let mut transaction = Transaction::new(id.partition());
             also(&mut transaction, &mut record);

@@ -289,7 +289,7 @@ impl Hub {
                 Permit::Refused => {}
                 Permit::Unasked => return Err(Error::TokenNotShown),
                 Permit::Ours(now) => {
-                    let same = Some(now).filter(|now| now.id == repository.id);
+                    let same = Some(*now).filter(|now| now.id == repository.id);
                     return self.admit_here(caller, name, same, access).await;
                 }
             }
@@ -374,6 +374,22 @@ impl Hub {
         };
         let trial = hold(|| upstream.try_for_request(caller, repository, access));
         timed(Phase::Token, Box::pin(trial)).await?.ok_or(Error::TokenUntried)
+    }
+
+    /// Waits until the legacy tokens have been tried on a private repository whose files are to go into one that
+    /// counts as made here. The hub cannot be asked about that one, so any limit must be on record first.
+    pub(crate) async fn until_swept(&self, source: &Repository) -> Result<()> {
+        if !(source.private && source.awaits_trials) || self.upstream().is_none() {
+            return Ok(());
+        }
+        tessera_runtime::fault::gate("copy-before-sweep").await;
+        Box::pin(hold(|| async {
+            match self.catalog.find(source.id).await?.is_some_and(|it| it.awaits_trials) {
+                true => Err(Error::Unswept(source.name.clone())),
+                false => Ok(()),
+            }
+        }))
+        .await
     }
 
     /// The record, corrected if the caller relies on its being public and the legacy hub has
@@ -688,8 +704,12 @@ fn is_untried(
     let origin = origin_of(record);
     let theirs = record.on_the_hub.as_ref().filter(|_| record.keeps_hub_rights);
     let name = theirs.map_or(name, |it| &it.0);
+    let is_untried_in_source = record.taken_from.as_ref().is_some_and(|source| {
+        caller.awaits_trial(Access::Read, &source.to_string(), Origin::Legacy)
+    });
     caller.awaits_trial(access, &name.to_string(), origin)
-        || record.awaits_trials && caller.depends_on_trials(access, name.owner(), origin)
+        || (record.awaits_trials || is_untried_in_source)
+            && caller.depends_on_trials(access, name.owner(), origin)
         || record.is_rescued && caller.is_untried_in_rescued(access, name.owner(), origin)
 }
 

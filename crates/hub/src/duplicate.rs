@@ -123,6 +123,7 @@ impl Hub {
         private: Option<bool>,
     ) -> Result<(Repository, Option<Access>)> {
         let source = self.open_switched(caller, from, Access::Read).await?;
+        self.until_swept(&source).await?;
         if hold(|| self.catalog.has_keys(&source.name, source.id)).await? {
             return Err(CatalogError::OnlyKeys.into());
         }
@@ -186,7 +187,7 @@ impl Duplicate<'_> {
         let private = private.unwrap_or(source.private || has_changed);
         fault::gate("duplicate-before-naming").await;
         self.copy.require_free_name(self.caller).await?;
-        hold(|| catalog.name_pending(self.copy.name, self.copy.id, private)).await?;
+        hold(|| catalog.name_pending(self.copy.name, self.copy.id, private, &source)).await?;
         // If this fails, the copy hides the old name, and its deletion ends it.
         catalog.reuse_old_name(self.copy.name).await.ok();
         Ok(true)

@@ -121,6 +121,8 @@ pub enum Error {
     TooLarge { what: &'static str, limit: &'static str, advice: &'static str },
     #[error("this cannot be done until {} has been migrated: try again later, or ask an operator to take it next", .0.owner_and_name())]
     NotYetSwitched(RepositoryName),
+    #[error("{} cannot be copied or given away until the legacy hub has said which tokens may read it: try again later, or ask an operator to look at `tessera migrate status`", .0.owner_and_name())]
+    Unswept(RepositoryName),
     #[error("a commit on the legacy hub may yet name the uncommitted files of {}: try again once `tessera migrate verify` has passed", .0.owner_and_name())]
     CommitsMayFollow(RepositoryName),
     #[error(
@@ -193,6 +195,7 @@ impl Error {
             | Self::TokenNotShown
             | Self::TokenUntried
             | Self::TokenNotLetIn
+            | Self::Unswept(_)
             | Self::PurgedMeanwhile(_) => ErrorKind::Retry,
             Self::NotYetSwitched(_)
             | Self::CommitsMayFollow(_)

@@ -81,6 +81,9 @@ impl Hub {
             return Err(CatalogError::OnlyKeys.into());
         }
         to.require_unreserved()?;
+        if to.owner() != from.owner() {
+            self.until_swept(&source).await?;
+        }
         admit_writer(&self.after_trials(self.as_of_now(caller).await?).await?, to)?;
         Ok(source)
     }

@@ -436,6 +436,7 @@ impl NameRecords {
             on_the_hub: None,
             keeps_hub_rights: false,
             awaits_trials: false,
+            taken_from: None,
         }
     }
 

@@ -94,6 +94,7 @@ impl From<StoredFormer> for Former {
             on_the_hub: None,
             keeps_hub_rights: false,
             awaits_trials: false,
+            taken_from: None,
         };
         let StoredFormer { name, since, deleted, found_elsewhere, .. } = stored;
         Self { name, record, since, deleted, found_elsewhere }

@@ -42,7 +42,7 @@ pub(crate) enum Recovery {
     /// The operator has not said, or the new repository was deleted before it was filled.
     Unplanned,
     /// Our repository, described under the name and the id that the hub knows it by.
-    Into(Repository),
+    Into(Box<Repository>),
     /// It was recovered, and its owner has deleted the copy since.
     Deleted,
 }
@@ -132,7 +132,7 @@ impl Recoverer {
         };
         let authority = Authority::Switched { legacy_id: Some(theirs.id.clone()) };
         let (name, record) = (theirs.name.clone(), RepositoryRecord { authority, ..ours.record });
-        Ok(Recovery::Into(Repository { name, record, version: ours.version }))
+        Ok(Recovery::Into(Repository { name, record, version: ours.version }.into()))
     }
 
     /// Gives a recovered repository one of its legacy refs, unless someone has used that name there.

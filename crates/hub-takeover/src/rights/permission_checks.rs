@@ -89,7 +89,7 @@ impl TokenRights {
             return Ok(Permit::Granted);
         }
         let asking = Box::pin(self.ask_for_permit(caller, repository, access));
-        self.unless_ended(repository, asking, Permit::Ours).await
+        self.unless_ended(repository, asking, |now| Permit::Ours(now.into())).await
     }
 
     async fn ask_for_permit(

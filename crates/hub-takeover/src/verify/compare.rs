@@ -256,7 +256,7 @@ impl Verifier {
             match self.rescue.recovery(theirs).await? {
                 Recovery::Into(copy) => {
                     verdict.is_recovered = true;
-                    return Ok(Some(copy));
+                    return Ok(Some(*copy));
                 }
                 Recovery::Deleted => {}
                 Recovery::Unplanned => verdict.add(

@@ -68,5 +68,5 @@ pub enum Permit {
     /// It cannot be asked, because the token's text is not at hand.
     Unasked,
     /// The legacy hub has lost its authority meanwhile, and this is the name's record.
-    Ours(Repository),
+    Ours(Box<Repository>),
 }

@@ -1,16 +1,18 @@
 //! A repository switches before its owner's tokens are tried on it, and none of them gains by that.
 
-use anyhow::{Result, ensure};
-use lab_cluster::Lie;
+use std::pin::pin;
+
+use anyhow::{Result, bail, ensure};
+use lab_cluster::{LEGACY_TOKEN, Liar, Lie, Lying};
 use lab_scenarios::eventually;
 
 use crate::attachment::restart_with;
 use crate::git::rename;
 use crate::grants::show;
-use crate::rights::{ensure_readable, import, is_refused, secret, through};
+use crate::rights::{ensure_closed, ensure_readable, import, is_refused, secret, through};
 use crate::trials::{ensure_cat_does_not_write, limit_cat, with_three};
 use crate::withdrawn::CAT;
-use crate::world::{ADA, Setup, WEIGHTS, World, status, write_note};
+use crate::world::{ADA, BOB, Setup, WEIGHTS, World, status, write_note};
 
 async fn is_listed(world: &World, token: &str, id: &str) -> Result<bool> {
     let listed = through(world, token, id).client().list("/api/models?author=lab").await?;
@@ -104,6 +106,68 @@ async fn a_sweep_follows_a_repository_that_is_renamed_or_deleted_before_it() -> 
         ensure!(is_refused(write_note(&through(&world, CAT, id), "mine").await), "Cat may write");
     }
     Ok(())
+}
+
+/// Copies `lab/c` to `lab/copy`, or gives it to Cat, so that it counts as made here. Returns its new name.
+async fn take_from_c(world: &World, is_duplicate: bool) -> Result<&'static str> {
+    if is_duplicate {
+        world.model("lab/c").duplicate("lab/copy").await?;
+        return Ok("lab/copy");
+    }
+    let operator = through(world, LEGACY_TOKEN, "lab/c");
+    ensure!(rename(operator.client(), "lab/c", "cat/c").await == 200);
+    Ok("cat/c")
+}
+
+fn fail_trials_on_c(liar: &Liar) -> Lying {
+    let about_c = |_: &_, path: &str| path.contains("/lab/c/") || path.contains("/lab/c.git");
+    liar.tell(Lie::refuse(about_c, 503, ""))
+}
+
+#[tokio::test]
+async fn a_private_repository_is_neither_copied_nor_given_away_before_its_sweep() -> Result<()> {
+    for is_duplicate in [true, false] {
+        let (world, liar) = with_three().await?;
+        show(&world, CAT).await?;
+        let sweep = world.worker.gates.close("sweep-before-trials")?;
+        world.migrate(&["start", "--repository", "lab/c"]).await?;
+        sweep.reached().await?;
+        let _limit = liar.tell(Lie::demoted(CAT, BOB).only(|_, path| path.contains("/lab/c")));
+        let waiting = world.gateway.gates.close("copy-before-sweep")?;
+        let mut copy = pin!(take_from_c(&world, is_duplicate));
+        tokio::select! {
+            early = &mut copy => bail!("it did not wait: {early:?}"),
+            reached = waiting.reached() => reached?,
+        }
+        waiting.open();
+        world.migrate(&["waive", "lab/c", "unknown-rights"]).await?;
+        sweep.open();
+        ensure_closed(&through(&world, CAT, copy.await?)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_token_whose_trial_keeps_failing_stays_out_of_that_repositorys_copies() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    world.switch_all().await?;
+    take_from_c(&world, true).await?;
+    world.model("lab/copy").duplicate("lab/second").await?;
+    ensure!(rename(world.model("lab/c").client(), "lab/second", "lab/third").await == 200);
+    world.model("lab/a").duplicate("lab/other").await?;
+    let outage = fail_trials_on_c(&liar);
+    eventually("Cat is let in elsewhere", async || {
+        Ok(ensure_readable(&through(&world, CAT, "lab/other")).await.is_ok())
+    })
+    .await?;
+    for id in ["lab/copy", "lab/third"] {
+        assert_eq!(status(through(&world, CAT, id).info("main").await), 503, "{id}");
+    }
+    outage.end();
+    eventually("its trial lets it in", async || {
+        Ok(ensure_readable(&through(&world, CAT, "lab/third")).await.is_ok())
+    })
+    .await
 }
 
 #[tokio::test]
