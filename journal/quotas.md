@@ -20,6 +20,23 @@ miss it, and it leaves out migration's imports. The earlier checks only spare th
 
 The status is 403 and not 507, because some versions of `hf_xet` retry any 5xx and then sleep for hours.
 
+## History
+
+Commits, tags and trees lie in the metadata store, and counted against nothing. One push of 200 empty commits took 54 MB there, under a quota of 1 MB. None of these options was timed.
+
+| Option | Why not |
+|---|---|
+| Add their bytes to the account's use. | A quota of 500 GB would still allow sixty etcd groups. And an account that is over its quota may commit files that it has. |
+| Add them with a large weight. | Every figure of use would change at the upgrade, and no longer be the sum of the files. |
+| Count commits. | One can take 200 bytes or 16 MB. |
+| **An allowance of their own: 256 MiB, and a ten-thousandth of the quota.** | Chosen. |
+
+It uses the files' estimate and count. A request's transactions are added up as they are sent, so no route has to predict its size, and the sum errs upwards. The history is counted only when that sum reaches the allowance.
+A deleted repository counts until it is collected, or a writer could fill the store within the grace.
+
+A request that begins within the allowance is finished, so an account can exceed it by the requests that it has under way. Commits that migration imports are never refused, and count from the next count on.
+An account without a quota has no limit. Nor do the records of uploads that are never committed, or of a bucket's keys, which count only by their files' lengths.
+
 ## The audit log
 
 A layer around the gateway parsed each body a second time, and kept its first 64 KiB. Padding pushed the subject out, and a body that the
