@@ -193,3 +193,20 @@ async fn only_writers_read_the_commits_that_a_squash_has_dropped() -> Result<()>
     site.client.model("ada/renamed").create_branch("back", &leaky).await?;
     ensure_strangers("ada/renamed", &leaky, true).await
 }
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_squash_leaves_a_dropped_file_to_whoever_knows_its_hash() {
+    let is_offered = async {
+        let site = Site::start().await?;
+        let model = site.model("model").await?;
+        let file =
+            model.push(lab_driver::Protocol::WholeFile, "main", PATH, noise(1, MIB)).await?.pointer;
+        model.commit("main", &[Edit::Delete(PATH)]).await?;
+        site.client.post(&model.api("super-squash/main"), &json!({})).await?;
+        anyhow::Ok(
+            Client::new(&site.node.url).model("ada/model").batch_download(&file).await.is_ok(),
+        )
+    };
+    assert!(!is_offered.await.unwrap(), "known issue");
+}

@@ -377,6 +377,25 @@ async fn the_library_does_not_compare_a_copy_at_a_commit_that_the_branch_has_lef
 }
 
 #[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_stale_head_is_believed_if_a_tag_has_its_branchs_name() {
+    let versions = async {
+        let (world, liar) = World::with_liar(Setup::default()).await?;
+        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+        let (mut refs, head) = (direct.refs().await?, direct.info("main").await?);
+        refs["tags"] =
+            json!([{ "name": "main", "ref": "refs/tags/main", "targetCommit": head["sha"] }]);
+        let _stale =
+            [Lie::answer("/api/models/ada/model/revision/main", head), Lie::refs(ID, refs)]
+                .map(|lie| liar.tell(lie));
+        write_note(&direct, "second").await?;
+        tokio::try_join!(describe_note(&model, "main"), describe_note(&direct, "main"))
+    };
+    let (told, truth) = versions.await.unwrap();
+    assert_eq!(told[0]["oid"], truth[0]["oid"], "known issue");
+}
+
+#[tokio::test]
 async fn the_library_is_told_of_paths_on_a_branch_that_leaves_every_head() -> Result<()> {
     let legacy = &["--git", "--delay=20ms", "--commit-delay=100ms"];
     let world = World::with(Setup { legacy, ..Setup::default() }).await?;

@@ -107,24 +107,44 @@ async fn a_repository_in_the_sha256_format_is_read_and_named_and_stops_no_other(
     migrate_beside_longer_ids(false).await
 }
 
-async fn migrate_beside_longer_ids(does_the_listing_show_ids: bool) -> Result<()> {
-    let (mut world, liar) = world_with_git(Setup::default()).await?;
-    let (other, direct) = ("lab/long", world.direct("lab/long"));
-    direct.create(false).await?;
-    let head = write_note(&direct, "long").await?;
+/// Makes `lab/long` seem to be in git's SHA-256 format.
+fn lengthen_ids(does_the_listing_show_ids: bool) -> Lie {
     let lengthen = |it: &mut Value| {
         if it["id"] == "lab/long" {
             it["sha"] = json!("a".repeat(64));
         }
     };
-    let _long = liar.tell(Lie::edit(
+    Lie::edit(
         |method, path| method == Method::GET && path.starts_with("/api/models"),
         move |answer| match answer.as_array_mut() {
             Some(list) if does_the_listing_show_ids => list.iter_mut().for_each(lengthen),
             Some(list) => list.iter_mut().for_each(|it| it["sha"] = Value::Null),
             None => lengthen(answer),
         },
-    ));
+    )
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_block_misses_an_inline_file_in_the_sha256_format() {
+    let is_served = async {
+        let (world, liar) = world_with_git(Setup::default()).await?;
+        let (model, direct) = (world.model("lab/long"), world.direct("lab/long"));
+        direct.create(false).await?;
+        write_note(&direct, "long").await?;
+        let (_long, file) = (liar.tell(lengthen_ids(true)), tessera_chunking::Sha256::of(b"long"));
+        world.gateway.operator.run(&["block", "add", &file.to_string()]).await?;
+        anyhow::Ok(ensure_file(&model, "main", NOTE, b"long").await.is_ok())
+    };
+    assert!(!is_served.await.unwrap(), "known issue");
+}
+
+async fn migrate_beside_longer_ids(does_the_listing_show_ids: bool) -> Result<()> {
+    let (mut world, liar) = world_with_git(Setup::default()).await?;
+    let (other, direct) = ("lab/long", world.direct("lab/long"));
+    direct.create(false).await?;
+    let head = write_note(&direct, "long").await?;
+    let _long = liar.tell(lengthen_ids(does_the_listing_show_ids));
     world.migrate(&["plan"]).await?;
     world.switch_all().await?;
     ensure!(world.stage(ID).await? == "switched");

@@ -395,6 +395,24 @@ async fn a_url_from_the_hub_itself_ends_with_the_first_order_to_switch() -> Resu
 }
 
 #[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_url_that_is_signed_in_its_path_outlives_a_deletion_if_it_gives_json() {
+    let path = format!("/files/{}", Sha256::of(b"a signature"));
+    let storage = async |asked: Asked| match asked.path().starts_with("/files/") {
+        true => Ok(axum::response::IntoResponse::into_response(axum::Json(["a private file"]))),
+        false => asked.forward().await,
+    };
+    let answer = async {
+        let (world, _front) = World::with_front(Setup::default(), storage).await?;
+        let model = world.old_model(ID).await?;
+        world.switch_all().await?;
+        model.delete().await?;
+        anyhow::Ok(reqwest::get(format!("{}{path}", world.gateway.url)).await?.status())
+    };
+    assert_ne!(answer.await.unwrap(), 200, "known issue");
+}
+
+#[tokio::test]
 async fn a_page_whose_query_only_looks_signed_outlives_the_first_order_to_switch() -> Result<()> {
     let pages = async |asked: Asked| {
         let headers = match &*asked.path() {

@@ -63,3 +63,19 @@ async fn so_is_one_whose_first_was_reverted_many_commits_later() -> Result<()> {
 async fn a_commit_that_others_of_its_title_overtake_is_made() -> Result<()> {
     ensure_outcome(&["one", "two"], 200, "draft").await
 }
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_second_try_undoes_a_correction_after_200_commits() {
+    let second_try = async {
+        let world = World::start().await?;
+        let model = world.old_model(ID).await?;
+        world.switch_all().await?;
+        ensure!(send_draft(&world).await? == 200);
+        for number in 0..200 {
+            write_note(&model, &format!("correction {number}")).await?;
+        }
+        send_draft(&world).await
+    };
+    assert_eq!(second_try.await.unwrap(), 412, "known issue");
+}

@@ -237,6 +237,21 @@ async fn a_removal_that_no_cell_has_logged_takes_effect_and_is_not_acknowledged(
 }
 
 #[tokio::test]
+async fn a_removal_outlasts_a_cell_that_refuses_its_entry_for_a_moment() -> Result<()> {
+    let (cell, site, _) = Site::two_on_one_cell().await?;
+    let node = site.start().await?;
+    let sha256 = push(&node, PATH, &bytes()).await?;
+    let tries = std::sync::atomic::AtomicUsize::new(0);
+    cell.misbehave(move |it| {
+        let is_refused = it.verb == Verb::Put
+            && is_entry(&it.key)
+            && tries.fetch_add(1, std::sync::atomic::Ordering::SeqCst) < 2;
+        is_refused.then_some(Fault::Denied)
+    });
+    Ok(model_at(&node).purge(&sha256).await?)
+}
+
+#[tokio::test]
 async fn a_full_cell_has_room_to_log_a_purge() -> Result<()> {
     let (cell, old, new) = Site::two_on_one_cell().await?;
     let node = old.start().await?;
@@ -366,4 +381,44 @@ async fn a_restore_reads_many_entries_at_once() -> Result<()> {
     });
     let _restore = new.command(&["restore", &backup])?.spawn()?;
     eventually("every entry is asked for", async || Ok(cell.faults() == 4)).await
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_second_undelete_brings_back_a_purged_file() {
+    let is_back = async {
+        let (_cell, old, new) = Site::two_on_one_cell().await?;
+        let node = old.start().await?;
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        model_at(&node).delete().await?;
+        let backup = old.back_up().await?;
+        undelete(&node, None).await?;
+        model_at(&node).purge(&sha256).await?;
+        drop(node);
+        new.run(&["restore", &backup]).await?;
+        let node = new.start().await?;
+        undelete(&node, None).await?;
+        anyhow::Ok(ensure_file(&node, PATH, &bytes()).await.is_ok())
+    };
+    assert!(!is_back.await.unwrap(), "known issue");
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_check_misses_a_flipped_bit_in_the_note_of_a_block() {
+    let is_passed = async {
+        let (cell, site, _) = Site::two_on_one_cell().await?;
+        let node = site.start().await?;
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        node.operator.run(&["block", "add", &sha256, "--reason", "ticket 6"]).await?;
+        let flipped = cell.edit(|all| {
+            let notes = all
+                .iter_mut()
+                .filter(|it| it.0.starts_with("markers/blocks/") && it.1 == "ticket 6");
+            notes.map(|(_, note)| *note = "ticket 7".into()).count()
+        });
+        ensure!(flipped > 0);
+        anyhow::Ok(node.operator.run(&["check"]).await.is_ok())
+    };
+    assert!(!is_passed.await.unwrap(), "known issue");
 }
