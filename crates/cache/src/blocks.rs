@@ -20,7 +20,7 @@ use crate::{DiskCache, MemoryCache, Promised, SharedFetches, Span};
 pub(crate) const BLOCK_BYTES: u64 = 64 << 10;
 
 /// Once its disks have declined an object, it is read through its keepers for this long.
-const CROWDED_FOR: Duration = Duration::from_secs(5);
+const CROWDED_FOR: Duration = Duration::from_secs(1);
 const MOST_CROWDED_OBJECTS: usize = 1024;
 
 /// A digest of an object's key, and a block's number in it.

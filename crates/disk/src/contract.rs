@@ -34,7 +34,7 @@ pub trait Disk: Send + Sync + 'static {
     async fn get(&self, volume: VolumeId, name: &str, range: Range<u64>) -> Result<Bytes>;
 
     /// The same, except that a disk which is behind with its reads and `may_decline` fails at once, as `Busy`.
-    /// One that has lately been behind also declines bytes that it was just asked for, as `Popular`.
+    /// One that is often behind also declines bytes that it was just asked for, as `Popular`.
     async fn offer_get(
         &self,
         volume: VolumeId,

@@ -13,8 +13,11 @@ use tokio::time::Instant;
 
 /// About two round trips between busy machines. A shorter wait is not worth another.
 const LONGEST_PROMPT_READ: Duration = Duration::from_millis(6);
-/// For so long after it was behind, a disk declines repeats. One that keeps up spares their readers a hop.
-const STRAINED_FOR: Duration = Duration::from_secs(10);
+/// A disk declines repeats for a while once this share of its latest callers have found it behind. Every disk is
+/// behind now and then, and a keeper is no quicker than one that has room.
+const STRAINED_SHARE: f32 = 0.4;
+const LATEST_CALLERS: f32 = 16.0;
+const STRAINED_FOR: Duration = Duration::from_secs(2);
 /// Bytes that are asked for less often would not stay in a keeper's cache.
 const REPEAT_WITHIN: Duration = Duration::from_secs(2);
 /// A shorter read is probably of a table, which nodes that want different chunks all need.
@@ -25,7 +28,8 @@ const MOST_OFFERS: usize = 512;
 pub(super) struct Reads {
     /// When each began, the oldest first.
     under_way: Mutex<Vec<Instant>>,
-    behind_at: Mutex<Option<Instant>>,
+    /// The moving share of callers who have found it behind, and when that was last a strain.
+    strain: Mutex<(f32, Option<Instant>)>,
     /// The oldest first.
     offers: Mutex<VecDeque<(Instant, String, Range<u64>)>>,
 }
@@ -42,8 +46,10 @@ impl Reads {
     pub(super) fn are_behind(&self) -> bool {
         let oldest = self.under_way.lock().first().copied();
         let are_behind = oldest.is_some_and(|began| began.elapsed() > LONGEST_PROMPT_READ);
-        if are_behind {
-            *self.behind_at.lock() = Some(Instant::now());
+        let (share, strained_at) = &mut *self.strain.lock();
+        *share += (f32::from(are_behind) - *share) / LATEST_CALLERS;
+        if are_behind && *share >= STRAINED_SHARE {
+            *strained_at = Some(Instant::now());
         }
         are_behind
     }
@@ -51,7 +57,7 @@ impl Reads {
     /// Notes an offer, and says whether it should be declined for repeating another.
     pub(super) fn is_repeated(&self, name: &str, range: &Range<u64>) -> bool {
         let bytes = range.end.saturating_sub(range.start);
-        let is_strained = self.behind_at.lock().is_some_and(|at| at.elapsed() < STRAINED_FOR);
+        let is_strained = self.strain.lock().1.is_some_and(|at| at.elapsed() < STRAINED_FOR);
         if !is_strained || bytes < LEAST_REPEAT_BYTES {
             return false;
         }

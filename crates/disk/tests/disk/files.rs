@@ -126,7 +126,7 @@ async fn a_disk_declines_reads_while_it_is_behind_and_only_if_it_may() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_disk_declines_repeats_only_while_it_has_lately_been_behind() {
+async fn a_disk_declines_repeats_only_while_many_callers_find_it_behind() {
     use std::time::Duration;
     use tokio::time::{sleep, timeout};
     let mut rig = Rig::in_memory().await;
@@ -139,19 +139,24 @@ async fn a_disk_declines_repeats_only_while_it_has_lately_been_behind() {
         disk.offer_get(volume, name, range, may).await == Err(Error::Popular)
     };
     assert!(!is_popular("a", 0, true).await && !is_popular("a", 0, true).await);
-    let stuck = timeout(Duration::from_millis(20), disk.get(volume, "stuck", 0..9));
-    let declined = async {
-        sleep(Duration::from_millis(10)).await;
-        disk.offer_get(volume, "a", 0..9, true).await
+    let fall_behind = async |callers| {
+        let stuck = timeout(Duration::from_millis(20), disk.get(volume, "stuck", 0..9));
+        let declined = async {
+            sleep(Duration::from_millis(10)).await;
+            for _ in 0..callers {
+                assert_eq!(disk.offer_get(volume, "a", 0..9, true).await, Err(Error::Busy));
+            }
+        };
+        assert!(tokio::join!(stuck, declined).0.is_err());
     };
-    assert_eq!(tokio::join!(stuck, declined).1, Err(Error::Busy));
+    fall_behind(3).await;
+    assert!(!is_popular("a", 0, true).await && !is_popular("a", 0, true).await);
+    fall_behind(10).await;
     for (name, megabyte) in [("a", 0), ("a", 1), ("b", 0)] {
         assert!(!is_popular(name, megabyte, true).await);
         assert!(is_popular(name, megabyte, true).await && !is_popular(name, megabyte, false).await);
     }
     sleep(Duration::from_secs(3)).await;
-    assert!(!is_popular("a", 0, true).await && is_popular("a", 0, true).await);
-    sleep(Duration::from_secs(10)).await;
     assert!(!is_popular("a", 0, true).await && !is_popular("a", 0, true).await);
 }
 
