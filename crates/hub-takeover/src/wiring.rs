@@ -307,6 +307,7 @@ impl Migration {
             questions: Arc::default(),
             tokens_probed: tokens_probed.clone(),
             new_tokens: Arc::default(),
+            read_budget: Arc::new(rights::read_budget::ReadBudget::new(queue.clone())),
             confirmations: Arc::new(rights::confirmations::Confirmations::new(
                 legacy.clone(),
                 settings.token_lifetime,

@@ -6,8 +6,8 @@ use std::time::Duration;
 use lab_data::{Overlap, Recipe};
 use lab_simulation::costs::{
     Call, Cost, MIGRATED_FILES, Protocol, Pull, Service, Trips, count_calls,
-    count_trials_of_a_new_token, count_trips, count_with_tokens, throughput, time_to_full_speed,
-    time_with_the_last_worker,
+    count_reads_for_new_tokens, count_trials_of_a_new_token, count_trips, count_with_tokens,
+    throughput, time_to_full_speed, time_with_the_last_worker,
 };
 
 #[test]
@@ -125,6 +125,17 @@ fn a_new_tokens_trials_give_way_to_the_users_of_a_slow_hub() {
     assert_eq!(count_trials_of_a_new_token(200, false), [200, 200]);
     let [at_first, in_all] = count_trials_of_a_new_token(200, true);
     assert!(at_first <= 60 && in_all == 200, "{at_first} and {in_all}");
+}
+
+/// With no budget they would be 8,000 and 32,000.
+#[test]
+fn a_gateways_reads_for_new_tokens_do_not_grow_with_their_owners_repositories() {
+    for repositories in [200, 800] {
+        let (reads, trials) = count_reads_for_new_tokens(repositories);
+        println!("{repositories} repositories: {reads} reads, {trials} trials");
+        assert!(reads <= 6400, "{reads} reads with {repositories} repositories");
+        assert!(trials >= 20 * repositories, "{trials} trials with {repositories} repositories");
+    }
 }
 
 #[test]

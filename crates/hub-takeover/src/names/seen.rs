@@ -153,19 +153,24 @@ impl Lookups {
     }
 
     /// Tries a user's token, for which the hub lists an owner's repositories. `verify` will miss none of them.
+    /// Also returns how many of their records it has read.
     pub(crate) async fn probe_hub(
         &self,
         secret: &str,
         owner: &str,
         also: Option<&RepositoryName>,
-    ) -> Result<Probe> {
+    ) -> Result<(Probe, usize)> {
         let is_started = self.orders.is_started().await?;
         let mut probe = self.legacy.probe(secret, owner, also).await?;
-        let listed = std::mem::take(&mut probe.listed);
-        if is_started {
-            self.sightings.note(listed.iter().map(SeenRepository::of).collect()).await?;
+        let mut listed = std::mem::take(&mut probe.listed);
+        if !is_started {
+            return Ok((probe, 0));
         }
-        Ok(probe)
+        // Most were listed for the operator too.
+        listed.sort_by(|one, other| (&one.name, &one.id).cmp(&(&other.name, &other.id)));
+        listed.dedup_by(|one, other| (&one.name, &one.id) == (&other.name, &other.id));
+        self.sightings.note(listed.iter().map(SeenRepository::of).collect()).await?;
+        Ok((probe, listed.len()))
     }
 
     /// Whether the hub has a repository under a name that has switched, and so cannot adopt it.

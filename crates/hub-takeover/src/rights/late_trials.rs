@@ -230,8 +230,9 @@ impl TokenRights {
         let is_all = untried.owners.contains_key(owner);
         let may_be_due =
             |it: &Repository| is_named(it, untried) || is_all && has_hub_id(it) && is_missed(it);
-        let found =
-            self.catalog.select(owner, usize::MAX, |it| may_be_due(&it.for_trials())).await?;
+        let mut found = self.catalog.select(owner, usize::MAX, |_| true).await?;
+        self.read_budget.spend(found.len());
+        found.retain(|it| may_be_due(&it.for_trials()));
         let found = stream::iter(found).map(|it| self.as_due(it.for_trials()));
         let found: Vec<_> = found.buffered(TRIALS_AT_ONCE).boxed().try_collect().await?;
         let (mut due, others): (Vec<_>, Vec<_>) = found.into_iter().partition(|it| it.needs_trial);

@@ -6,7 +6,7 @@
 //!
 //! | Question | Files |
 //! |---|---|
-//! | Whose is a token? | `tokens`, `new_tokens`, `stored_tokens`, `name_conflicts`, `earlier_tokens` |
+//! | Whose is a token? | `tokens`, `new_tokens`, `read_budget`, `stored_tokens`, `name_conflicts`, `earlier_tokens` |
 //! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations` |
 //! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `unsupported_scopes` |
 //! | Has it ended? | `revocations`, `revalidation`, `suspect_refusals` |
@@ -19,6 +19,7 @@ mod late_trials;
 pub(crate) mod name_conflicts;
 pub(crate) mod new_tokens;
 pub(crate) mod permission_checks;
+pub(crate) mod read_budget;
 mod revalidation;
 pub(crate) mod revocations;
 pub(crate) mod roles;
@@ -51,6 +52,7 @@ use crate::rights::first_uses::FirstUses;
 use crate::rights::late_trials::Rounds;
 use crate::rights::new_tokens::NewTokens;
 use crate::rights::permission_checks::PermissionChecks;
+use crate::rights::read_budget::ReadBudget;
 use crate::rights::revocations::Questions;
 use crate::rights::stored_tokens::StoredTokens;
 use crate::rights::suspect_refusals::Refusals;
@@ -76,6 +78,7 @@ pub(crate) struct TokenRights {
     /// When this node's sweeps first saw each token's record, by its digest.
     pub(crate) records_seen: Arc<Cache<Sha256, Instant>>,
     pub(crate) new_tokens: Arc<NewTokens>,
+    pub(crate) read_budget: Arc<ReadBudget>,
     pub(crate) confirmations: Arc<Confirmations>,
     pub(crate) first_uses: Arc<FirstUses>,
     pub(crate) permits: Arc<PermissionChecks>,

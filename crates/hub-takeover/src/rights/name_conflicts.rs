@@ -134,6 +134,7 @@ impl TokenRights {
             rescued.extend(self.is_still_aside(&lost).await?.then_some(lost.record.created_at));
         }
         let records = self.catalog.select(name, usize::MAX, |it| !it.deleted).await?;
+        self.read_budget.spend(records.len());
         let mut records = Vec::from_iter(records.iter().map(Repository::for_trials));
         records.sort_by_key(|it| it.created_at);
         self.notice_losses(&records).await?;

@@ -186,6 +186,7 @@ impl TokenRights {
     async fn examine_in_turn(&self, secret: &str, may_yield: bool) -> Result<bool> {
         fault::gate("token-before-its-turn").await;
         let _turn = self.new_tokens.turns.acquire().await;
+        let _alone = self.read_budget.until_paid().await;
         // If the read has been refused meanwhile, its own examination is under way.
         if let Some(lock) = self.new_tokens.in_progress.get(&id_of(secret)) {
             drop(lock.lock().await);

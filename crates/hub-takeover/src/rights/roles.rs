@@ -73,7 +73,7 @@ impl TokenRights {
         let record = self.accounts.token(id).await?.filter(|it| !it.has_unknown_limits());
         let writes = !(identity.reads_only || identity.is_limited)
             && record.is_some_and(|it| it.scope.access == Access::Write);
-        Ok(match self.lookups.probe_hub(secret, organisation, None).await?.role {
+        Ok(match self.probe_hub(secret, organisation, None).await?.role {
             // A token that writes nowhere is refused whatever its user's role.
             Some(Role::Everywhere(access)) if access == Access::Write || writes => exactly(access),
             _ => Some((Some(Access::Read), Some(Access::Write))),

@@ -318,17 +318,28 @@ impl TokenRights {
                 return Ok(probe);
             }
         }
-        let mut probe = self.lookups.probe_hub(secret, owner, also).await?;
+        let mut probe = self.probe_hub(secret, owner, also).await?;
         if probe.role.is_none()
             && also.is_none()
             && let Some(known) = self.any_from_the_hub(owner).await?
         {
-            probe = self.lookups.probe_hub(secret, owner, Some(&known)).await?;
+            probe = self.probe_hub(secret, owner, Some(&known)).await?;
         }
         if let Some(hidden) = probe.hidden_from_operator.clone() {
             self.operator_token.note_hidden(hidden).await?;
         }
         self.tokens_probed.insert(key, (probe.clone(), Instant::now()));
+        Ok(probe)
+    }
+
+    pub(super) async fn probe_hub(
+        &self,
+        secret: &str,
+        owner: &str,
+        also: Option<&RepositoryName>,
+    ) -> Result<Probe> {
+        let (probe, records_read) = self.lookups.probe_hub(secret, owner, also).await?;
+        self.read_budget.spend(records_read);
         Ok(probe)
     }
 

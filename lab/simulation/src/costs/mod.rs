@@ -31,7 +31,9 @@ pub use self::log::{Call, Cost, Service};
 pub use self::pull::{Pull, Trips, count_trips};
 pub use self::push::Protocol;
 use self::push::push;
-pub use self::tokens::{TokenCosts, count_trials_of_a_new_token, count_with_tokens};
+pub use self::tokens::{
+    TokenCosts, count_reads_for_new_tokens, count_trials_of_a_new_token, count_with_tokens,
+};
 pub use self::workers::{Throughput, throughput, time_to_full_speed, time_with_the_last_worker};
 use crate::node::Node;
 use crate::schedule::enter;

@@ -100,13 +100,17 @@ pub fn count_trials_of_a_new_token(repositories: usize, is_slow: bool) -> [usize
     runtime.block_on(show_a_new_token(repositories, is_slow)).expect("there are no faults")
 }
 
-async fn show_a_new_token(repositories: usize, is_slow: bool) -> Result<[usize; 2]> {
+/// A gateway that takes the cluster to have 70 workers, and the first of so many private repositories that have switched.
+async fn gateway_of_a_large_cluster(
+    repositories: usize,
+) -> Result<(Node, RepositoryName, Arc<CallLog>)> {
+    let name = |number| RepositoryName::new(Kind::Model, "ada", &format!("model-{number}"));
     let log = Arc::new(CallLog::default());
     let world = World::counting_calls(log.clone());
     world.put_in_front_of_legacy_hub(Settings::default());
     for number in 0..repositories {
-        let name = RepositoryName::new(Kind::Model, "ada", &format!("model-{number}"))?;
-        seed(&world, &name, std::iter::empty())?;
+        seed(&world, &name(number)?, std::iter::empty())?;
+        world.legacy.lock().open(&name(number)?)?.private = true;
     }
     let worker = Node::start(&world, "worker");
     worker.migration().start(&Selection::default(), Goal::Switch).await?;
@@ -114,6 +118,12 @@ async fn show_a_new_token(repositories: usize, is_slow: bool) -> Result<[usize; 
 
     let gateway = Node::start(&world, "gateway");
     gateway.migration().set_workers(70);
+    log.take();
+    Ok((gateway, name(0)?, log))
+}
+
+async fn show_a_new_token(repositories: usize, is_slow: bool) -> Result<[usize; 2]> {
+    let (gateway, _, log) = gateway_of_a_large_cluster(repositories).await?;
     let read_for = async |time: Duration, milliseconds| {
         let reading = async {
             loop {
@@ -135,4 +145,25 @@ async fn show_a_new_token(repositories: usize, is_slow: bool) -> Result<[usize; 
     let at_first = trials();
     sleep(REST).await;
     Ok([at_first, at_first + trials()])
+}
+
+/// Shows a gateway a new token each second for twenty seconds. Returns how many records of repositories it
+/// reads meanwhile, and how many trials the tokens have had in the end.
+pub fn count_reads_for_new_tokens(repositories: usize) -> (usize, usize) {
+    let (runtime, _simulation) = enter(1, None);
+    let show = async {
+        let (gateway, name, log) = gateway_of_a_large_cluster(repositories).await?;
+        for number in 0..20 {
+            let secret = format!("{USER_TOKEN}_new_{number}");
+            gateway.hub.authenticate_for(Some(&secret), Some((&name, Access::Read))).await?;
+            sleep(Duration::from_secs(1)).await;
+        }
+        let meanwhile = log.take();
+        sleep(3 * REST).await;
+        let trials = [&meanwhile, &log.take()]
+            .map(|cost| cost.count(|call| call.what.starts_with("legacy allows")));
+        let reads = meanwhile.count(|call| call.what.starts_with("get repository/"));
+        Result::<_>::Ok((reads, trials.iter().sum()))
+    };
+    runtime.block_on(show).expect("there are no faults")
 }
