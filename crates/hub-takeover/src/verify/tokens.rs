@@ -20,6 +20,8 @@ use crate::{Error, Obstacle, Reason, Result};
 /// What a finding about them is filed under.
 const THE_TOKENS: &str = "the tokens of the legacy hub";
 const MADE_UP_TOKEN: &str = "hf_tessera_made_this_up";
+/// A large cluster tries one token at a time for each of its workers, up to this many.
+const MOST_AT_ONCE: usize = 64;
 const TOKENS_NAMED: usize = 1000;
 /// A worker that dies costs a round no more than this many tokens.
 const TOKENS_BETWEEN_SAVES: usize = 256;
@@ -78,10 +80,12 @@ impl Verifier {
         let last = self.round_record(round).await?.last_token;
         kept.retain(|(id, _)| Some(*id) > last);
         kept.sort();
+        // One worker does all of this, and its window still holds it to the hub's speed.
+        let at_once = (self.queue.worker_count() as usize).clamp(TOKENS_AT_ONCE, MOST_AT_ONCE);
         for batch in kept.chunks(TOKENS_BETWEEN_SAVES) {
             let tries = stream::iter(batch.to_vec())
                 .map(|(id, secret)| async move { self.verify_token(id, &secret).await });
-            tries.buffered(TOKENS_AT_ONCE).boxed().try_collect::<()>().await?;
+            tries.buffered(at_once).boxed().try_collect::<()>().await?;
             if let Some((last, _)) = batch.get(TOKENS_BETWEEN_SAVES - 1) {
                 self.amend_round(round, |record| record.last_token = Some(*last)).await?;
                 fault::gate("verify-between-tokens").await;
