@@ -146,6 +146,7 @@ The testers and reviewers that these pages name are models.
 | | [A cluster on one machine, and its busy cell](busy-cells.md) | That the disk was the limit, and that a quicker build would do for measuring. |
 | | [What an idle node costs](idle-nodes.md) | |
 | | [A thousand nodes on a thousand disks](a-thousand-disks.md) | That what one node asks shows what all ask as they start together. |
+| | [Starts of all nodes, and new tokens](starts-and-new-tokens.md) | That short entries in memory would end the reads of the logs' disks. |
 | | [The main job on separate machines](separate-machines.md) | That front gateways carry few bytes. |
 | | [Where a busy machine's round trips wait](queues.md) | That a gateway's link was full, and that there was a queue at all. |
 | | [The main job on 264 machines](264-machines.md) | That a low enough load would be on time. |

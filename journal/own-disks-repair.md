@@ -57,9 +57,18 @@ A disk now shares in sending only two volumes at once, so that reads go on. The 
 | 25 | 11.9; 0.52 | 10.1; 0.60 | 73; 103; 199 |
 | 100 | 15.0; 0.36 | 9.8; 1.24 | 297; 703; 1,263 |
 
-That is one seed of `6392d4eb`. Its free space was up to 60 copies old, which made evening out overshoot, so the triples are too many. The command is mended, but has not been run since, nor to its end on 650 disks.
+That is one seed of `6392d4eb`. Its free space was up to 60 copies old, which made evening out overshoot, so the triples are too many. With the mended command, `89ff5549` gave this for one seed:
 
-**One disk's repair stops getting quicker at about 25 disks.** It lasts as long as its largest triple's, whose two survivors send it alone. Only the repair of many disks grows with the cluster. That is the price of few triples.
+| Disks | One disk's repair: hours; GB/s | 2% at once, and at least one | Triples: as written; evened out; after a tenth were replaced |
+|---|---|---|---|
+| 6 | 29.6; 0.18 | 34.6; 0.18 | 8; 8; 8 |
+| 25 | 10.8; 0.48 | 11.6; 0.46 | 71; 74; 75 |
+| 100 | 8.0; 0.71 | 9.8; 1.19 | 298; 331; 382 |
+| 650 | 6.9; 0.88 | 11.7; 6.39 | 1,950; 2,346; 2,980 |
+
+A second run of the first three sizes, with the same seed, differed by up to a fifth in speed. So the seed does not decide everything.
+
+**One disk's repair gains little beyond about 25 disks.** It lasts as long as its largest triple's, whose two survivors send it alone. Only the repair of many disks grows with the cluster. That is the price of few triples.
 
 **We had thought that only repair adds triples.** Evening out took each volume from whichever disk was then the fullest, and so nearly every move made one.
 We compared rules in a throwaway model of the counts alone, with 200 disks and one seed:
@@ -83,8 +92,8 @@ Both leave out damage on the last copy, and failures that share a cause.
 These are the results for 18 PB of files, stored as 62,800 volumes on 650 machines of one disk each. `tessera-lab measure repair` works them out for other sizes.
 A lost disk is sent by only about 18 others, so one of 20 TB takes 5 to 15 hours in any cluster of 25 or more.
 
-| Some volume is lost | With 2,550 triples, which a model gives after five years | With 8,200, scaled from the worst run of the real code |
-|---|---|---|
-| If 2% of the disks fail in a year, one by one, and a repair takes 15 hours | Once in 5 million years | Once in 1.7 million |
-| If 13 machines, or 2%, are destroyed at once | 1.6% of the time | 5% |
-| If those lie in two zones, and each volume has three | Never | Never |
+| Some volume is lost | With the 2,980 triples that the real code has after five years |
+|---|---|
+| If 2% of the disks fail in a year, one by one, and a repair takes 6.9 hours | Once in 22 million years |
+| If 13 machines, or 2%, are destroyed at once | 1.9% of the time, and 1.5% when the cluster is new |
+| If those lie in two zones, and each volume has three | Never |
