@@ -140,6 +140,8 @@ The testers and reviewers that these pages name are models.
 | | [A server that is lost at peak](lost-machines.md) | That a probe is quick enough for a short pull. |
 | | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |
 | | [One format level](format-level.md) | That an embedded store's processes are upgraded together. |
+| | [No node serves below the previous level](oldest-served-level.md) | That deleting the checks would make `hub-takeover` much smaller. |
+| | [An installed program](packaging.md) | That `fdatasync` gained nothing, from a file system without a journal. |
 | | [A benchmark for a thousand machines](visits.md) | That a late cluster has busy processors. |
 | | [The main job on own disks](main-job-on-disks.md) | That the processor was the limit, and that `lto = "off"` only saves time. |
 | | [Own disks on separate machines](machines-on-disks.md) | That a low mean showed the disks to be idle, and that an earlier second request would help. |

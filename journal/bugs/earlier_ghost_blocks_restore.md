@@ -23,4 +23,4 @@ But a restore also adopts objects that it finds by listing, so it could still ta
 
 **Cost.** None.
 
-**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading-earlier.md#from-89b5310-or-earlier) says what to do.

@@ -13,4 +13,4 @@ To get out, rename the repository on the legacy hub. It is then copied anew, and
 
 **Cost.** None.
 
-**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading-earlier.md#from-89b5310-or-earlier) says what to do.

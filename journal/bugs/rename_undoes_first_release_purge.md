@@ -15,4 +15,4 @@ The script `rename_undoes_first_release_purge` shows that.
 
 **Cost.** At its start a node scans one table of each partition, looks up each repository that has had a purge, and reads the tombstones of those that have not switched. Not measured.
 
-**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading-earlier.md#from-89b5310-or-earlier) says what to do.

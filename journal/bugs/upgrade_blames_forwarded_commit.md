@@ -19,4 +19,4 @@ It needs a binary of that version, and is expected to fail.
 
 **Cost.** `verify` makes one more read for each repository. A waiver that was given for the earlier words must be given again, unless its repository has switched.
 
-**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading-earlier.md#from-89b5310-or-earlier) says what to do.

@@ -15,4 +15,4 @@ It needs a binary of version 0.1, and is expected to fail.
 
 **Cost.** In such a copy, a side branch or tag that was deleted on the hub directly is only named by `verify`, and no longer blocks the switch.
 
-**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading-earlier.md#from-89b5310-or-earlier) says what to do.

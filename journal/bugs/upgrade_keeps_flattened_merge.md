@@ -16,4 +16,4 @@ It needs a binary of that version, and is expected to fail.
 
 **Cost.** Each `verify` asks the hub about once more for each commit of a repository that 0.1 copied.
 
-**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading-earlier.md#from-89b5310-or-earlier) says what to do.

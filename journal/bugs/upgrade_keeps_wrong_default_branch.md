@@ -21,4 +21,4 @@ It needs a binary of version 0.1, and is expected to fail.
 **Cost.** `verify` makes one more read for each repository, and a few more requests for each that 0.1 copied. It can now report `default-branch` for those. `HEAD` changes its meaning when it is corrected,
 and reads of that repository then look for tombstones, as they do after a purge.
 
-**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading-earlier.md#from-89b5310-or-earlier) says what to do.

@@ -21,4 +21,4 @@ from an earlier upload is not honoured either, but this release gives it another
 
 **Cost.** A shard that is about to be refused for want of a grant reads its grants twice more.
 
-**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading-earlier.md#from-89b5310-or-earlier) says what to do.

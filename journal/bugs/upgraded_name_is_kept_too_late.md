@@ -21,4 +21,4 @@ the name and that repository all along, and for whom the operator made one more.
 With 200 such names and 3,000 tokens, that took 6.4 s.
 An import needs `--same-accounts` for a name that has been kept, as it does if this release made the repository.
 
-**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading-earlier.md#from-89b5310-or-earlier) says what to do.

@@ -14,4 +14,4 @@ since without it every such repository has the wrong default, with no fault at a
 
 **Cost.** None.
 
-**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading.md#from-89b5310-or-earlier) says what to do.
+**Since then.** Its script has been removed. Only an upgrade from an early release meets this, and [the guide](../../docs/upgrading-earlier.md#from-89b5310-or-earlier) says what to do.
