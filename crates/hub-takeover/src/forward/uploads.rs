@@ -83,7 +83,7 @@ impl Forwarding {
         }
         let body = self
             .store
-            .read(&root, 0..root.size)
+            .read_for_a_copy(&root)
             .inspect_ok(move |piece| withdrawal.note_sent(piece.len()))
             .map_err(|error| legacy::Error::NotSent { reason: error.to_string() });
         let body = match rooted {

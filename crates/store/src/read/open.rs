@@ -31,6 +31,9 @@ pub(super) enum Route {
     Cached,
     /// Through the object's keeper, so that many gateways cause one fetch.
     ForACrowd,
+    /// For an upload's own reading, which no other gateway shares. A disk that has just sent it the same bytes
+    /// would take it for a crowd.
+    Alone,
     /// After a failure, so that no fault of a cache is taken for damage to the pack.
     Direct,
 }

@@ -27,6 +27,8 @@ use crate::{Error, Result, Root, Store};
 
 /// A step usually takes one request.
 const STEP_BYTES: u64 = 4 << 20;
+/// With a quarter of a second for each, these bring a copy 100 MB/s.
+const COPY_STEPS_AT_ONCE: usize = 6;
 /// Beyond this many, what has been read of packs is forgotten, and may be read again.
 const REMEMBERED_PACKS: usize = 256;
 
@@ -103,24 +105,55 @@ impl SingleReading {
     }
 }
 
+#[tessera_runtime::boxed]
+impl Store {
+    /// A whole file, for a copy that its upload is waiting for. The upload's own chunks are passing through
+    /// the cache, and would push out what a download reads ahead. So while memory is plentiful, this holds it.
+    pub fn read_for_a_copy(&self, root: &Root) -> BoxStream<'static, Result<Bytes>> {
+        let bytes = SingleReading::memory_of_steps(root.size).take(COPY_STEPS_AT_ONCE).sum::<u64>();
+        let memory = self.0.memory.take_if_plentiful(bytes as usize);
+        let Some(memory) = memory.filter(|_| !root.manifest.is_embedded()) else {
+            return self.read(root, 0..root.size);
+        };
+        let reading = (self.clone(), root.clone(), 0..root.size);
+        let steps = stream::try_unfold(reading, |(store, root, rest)| async move {
+            let plan = next_plan(&store, &root, rest).await?;
+            Ok(plan.map(|(pieces, rest)| (begin(&store, Vec::new(), pieces), (store, root, rest))))
+        });
+        let read_bytes = self.0.metrics.read_bytes.clone();
+        let pieces = steps.try_buffered(COPY_STEPS_AT_ONCE).map_ok(move |step: Vec<Bytes>| {
+            let _held_by_this_closure = &memory;
+            read_bytes.inc_by(step.iter().map(|piece| piece.len() as u64).sum());
+            stream::iter(step).map(Ok)
+        });
+        pieces.try_flatten().boxed()
+    }
+}
+
 fn plans<'a>(
     store: &'a Store,
     root: &'a Root,
     range: Range<u64>,
 ) -> impl Stream<Item = Result<Vec<Piece>>> + 'a {
-    stream::try_unfold(range, move |Range { start, end }| async move {
-        if start == end {
-            return Ok::<_, Error>(None);
-        }
-        let mut pieces = store.plan(&root.manifest, start..end.min(start + STEP_BYTES)).await?;
-        let planned = start + pieces.iter().map(|it| it.within.len() as u64).sum::<u64>();
-        // Otherwise the next step would fetch this chunk again.
-        let last = pieces.last_mut().expect("the range is not empty");
-        let rest =
-            (end - planned).min(u64::from(last.entry().plain_bytes) - last.within.end as u64);
-        last.within.end += rest as usize;
-        Ok(Some((pieces, planned + rest..end)))
-    })
+    stream::try_unfold(range, move |rest| next_plan(store, root, rest))
+}
+
+/// The pieces of the next step, and the range that is left after it.
+async fn next_plan(
+    store: &Store,
+    root: &Root,
+    Range { start, end }: Range<u64>,
+) -> Result<Option<(Vec<Piece>, Range<u64>)>> {
+    if start == end {
+        return Ok(None);
+    }
+    let mut pieces = store.plan(&root.manifest, start..end.min(start + STEP_BYTES)).await?;
+    let planned = start + pieces.iter().map(|it| it.within.len() as u64).sum::<u64>();
+    // Otherwise the next step would fetch this chunk again.
+    let last = pieces.last_mut().expect("the range is not empty");
+    let rest = (end - planned).min(u64::from(last.entry().plain_bytes) - last.within.end as u64);
+    last.within.end += rest as usize;
+    Ok(Some((pieces, planned + rest..end)))
 }
 
 fn begin(store: &Store, unread: Vec<Unread>, pieces: Vec<Piece>) -> Step {
@@ -150,7 +183,7 @@ async fn take_step(store: Store, unread: Vec<Unread>, pieces: Vec<Piece>) -> Res
         unread.iter().any(has)
     };
     let others = Vec::from_iter(pieces.iter().filter(|piece| !is_unread(piece)).cloned());
-    let due = (Instant::now() + DEFERENCE, Route::Cached);
+    let due = (Instant::now() + DEFERENCE, Route::Alone);
     let mut requested = store.request(&others, Interest::New, due, Form::Plain).chunks.into_iter();
     try_join_all(unread.iter().map(async |(progress, chunks)| {
         progress.reading.read_chunks(&store, chunks, &keep).await?;

@@ -95,6 +95,12 @@ impl Memory {
         self.spare.available_permits() > self.spare_bytes - self.spare_bytes / 4
     }
 
+    /// Spare memory for work that is only quicker with it.
+    pub(crate) fn take_if_plentiful(&self, bytes: usize) -> Option<Reservation> {
+        let mut held = None;
+        (self.is_plentiful() && self.take_spare(bytes, &mut held)).then_some(held)?
+    }
+
     pub(super) async fn wait_for_passing(&self, bytes: usize) -> Reservation {
         let bytes = bytes.min(self.passing_bytes) as u32;
         self.behind_other_packs(self.passing.clone().acquire_many_owned(bytes))

@@ -2,6 +2,7 @@
 
 mod abandoned;
 mod chunked;
+mod copying;
 mod crowding;
 mod damage;
 mod deduplication;
