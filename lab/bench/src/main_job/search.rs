@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use tokio::time::Instant;
 
+use super::ceiling;
 use super::estate::Estate;
 use super::load::{Share, play};
 use super::operate::{operate, prepare, watch, watch_page_cache};
@@ -42,6 +43,9 @@ pub(crate) struct Args {
     shape: Shape,
     #[command(flatten)]
     site: SiteOptions,
+    /// Plays only the pulls, from nginx's memory in place of Tessera. This is the ceiling.
+    #[arg(long, conflicts_with_all = ["cluster", "tessera"])]
+    nginx: bool,
     /// Writes the last run's record here, with the time of every transfer.
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
@@ -89,13 +93,17 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let workload = Workload { seed, gbps, shape };
         let disk_bytes = workload.read_bytes() * DISK_PER_BYTE_READ * args.site.copies();
-        if disk_bytes > free_disk_bytes()? as f64 {
+        if !args.nginx && disk_bytes > free_disk_bytes()? as f64 {
             let advice = "set TMPDIR to a larger disk, or lower --seconds";
             eprintln!("Stopping, because {gbps:.1} Gb/s could fill the disk: {advice}");
             search.stopped_for_disk = true;
             break;
         }
-        let record = run_once(workload, &args.site).await?;
+        let time_to_plan = TIME_TO_PLAN.mul_f64((gbps / 20.0).max(1.0));
+        let record = match args.nginx {
+            true => ceiling::run(workload, time_to_plan).await?,
+            false => run_once(workload, &args.site, time_to_plan).await?,
+        };
         if let Some(path) = &args.record {
             std::fs::write(path, serde_json::to_vec(&record)?)?;
         }
@@ -115,14 +123,17 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     crate::print(&search, args.json)
 }
 
-async fn run_once(workload: Workload, options: &SiteOptions) -> Result<Record> {
+async fn run_once(
+    workload: Workload,
+    options: &SiteOptions,
+    time_to_plan: Duration,
+) -> Result<Record> {
     let estate = Estate::of(&workload);
     eprintln!("Preparing {} for {:.1} Gb/s", lab_data::format_bytes(estate.bytes()), workload.gbps);
     let mut site = Site::start(&estate, workload.shape, options).await?;
     prepare(&estate, &site.gateways, &site.operators).await?;
     site.make_cold().await?;
 
-    let time_to_plan = TIME_TO_PLAN.mul_f64((workload.gbps / 20.0).max(1.0));
     let disks = site.cluster().map(disks_of).unwrap_or_default();
     let (daemons, start) = (site.daemons(), Instant::now() + time_to_plan);
     let (played, operated, watched, cached) = tokio::join!(

@@ -39,3 +39,14 @@ async fn the_main_job_meets_no_error_and_finds_every_counter() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn nginx_gets_every_pull_of_the_main_job_and_no_push() -> Result<()> {
+    let result = laboratory("bench --nginx --gbps 0.5 --seconds 3 --estate 300MB --json").await?;
+    let run = &serde_json::from_str::<Value>(&result)?["runs"][0];
+    ensure!(run["errors"] == json!([]) && run["push_gbps"] == 0.0, "{run:#}");
+    ensure!(!run["failures"].to_string().contains("recorded"), "{run:#}");
+    ensure!(run["transfers"][0]["count"].as_u64() > Some(0), "{run:#}");
+    ensure!(run["busy_cores"]["nginx"].is_number(), "{run:#}");
+    Ok(())
+}
