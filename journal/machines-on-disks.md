@@ -136,7 +136,7 @@ One machine can show that popular content spares its disks, but not with a hundr
 ## 256 machines again
 
 `39c9a151` has keepers for each stripe of a popular pack, and writes that no longer wait in the reads' line. It was built without link-time optimisation, as were the builds below.
-There were 125 gateways, 25 of them fronts; 17 workers; eight etcd groups; and 117 disks in three zones. **These hosts were the most crowded yet:** four of the 51 pulling machines lost about half of their processor time, or were twice as busy as the others. Each row ran once.
+There were 125 gateways, 25 of them fronts; 17 workers; eight etcd groups; and 117 disks in three zones. **These hosts were the most crowded yet:** three of the 51 pulling machines lost half of their processor time or more, and a fourth needed 1.6 times as much as others. Each row ran once.
 
 | 54 Gb/s | On time | Delivered, Gb/s | Pushes on time | Given up: pulls; pushes | Migration, % |
 |---|---|---|---|---|---|
