@@ -38,22 +38,30 @@ pub(crate) async fn prepare(
     gateways: &[String],
     nodes: &[Operator],
 ) -> Result<()> {
-    prepare_without_waiting(estate, gateways, nodes).await?.await;
+    prepare_without_waiting(estate, gateways, nodes, true).await?.await;
     Ok(())
 }
 
 /// The same, but returns a timer that must end before the run begins.
+///
+/// Only the first time are the tokens new. Later, nodes may still be examining the last run's new
+/// ones, and that work is left to go on beside the next run.
 pub(crate) async fn prepare_without_waiting(
     estate: &Estate,
     gateways: &[String],
     nodes: &[Operator],
+    is_first: bool,
 ) -> Result<Sleep> {
     let began = Instant::now();
     users::introduce(estate, gateways).await?;
-    let examined = timeout(EXAMINATION_PATIENCE, until_tokens_are_examined(nodes)).await;
-    examined.context("the nodes never finished examining the tokens")?;
+    let mut quiet_for = Duration::ZERO;
+    if is_first {
+        let examined = timeout(EXAMINATION_PATIENCE, until_tokens_are_examined(nodes)).await;
+        examined.context("the nodes never finished examining the tokens")?;
+        quiet_for = QUIET;
+    }
     // Most real users were last seen too long ago for the hub's word on their token to count still.
-    let tokens_are_stale = sleep(users::TOKEN_LIFETIME - QUIET);
+    let tokens_are_stale = sleep(users::TOKEN_LIFETIME - quiet_for);
     let introduced = Instant::now();
     migrate(nodes, &["start", "--rate", "unlimited"], estate, Some(false)).await?;
     migrate(nodes, &["wait"], estate, Some(false)).await?;
