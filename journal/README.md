@@ -134,7 +134,7 @@ The testers and reviewers that these pages name are models.
 | | [Restoring on own disks](restoring-on-disks.md) | That the disks which survive are enough to write a claim. |
 | | [The disk server and its protocol](own-disks-server.md) | That a label needs only two marks, and that a holder must be told what to do. |
 | | [What a write costs on own disks](own-disks-writes.md) | That checksums cost their arithmetic, and not their passes over memory. |
-| | [Pushes on busy disks](writes-on-busy-disks.md) | That the pushes which were late were those with long packs. |
+| | [Pushes on busy disks](writes-on-busy-disks.md) | That long packs made pushes late, and then that they never did. |
 | | [The second key, and other holes of own disks](own-disks-holes.md) | That no gateway ever writes an entry of a log twice. |
 | | [Repair on own disks](own-disks-repair.md) | That free space says which disk should give volumes away. |
 | | [A server that is lost at peak](lost-machines.md) | That a probe is quick enough for a short pull. |

@@ -16,7 +16,7 @@ A push is allowed 200 ms, and 32 more for each megabyte. A quarter of its bytes 
 | Round trips to disks: tables, inspections, the write | about 25 ms | 25 | 25 |
 | **Left over** | | **50** | **2,100** |
 
-**So the long packs are not what is late.** We had expected to write while receiving, or to cut packs up, since the long packs' times were what the logs showed. But their pushes have two seconds to spare.
+**So at these speeds the long packs are not what is late.** We had expected to write while receiving, or to cut packs up, since the long packs' times were what the logs showed. But their pushes have two seconds to spare.
 A short push has 50 ms, and before the switch none. It is late as soon as it meets someone else's long pack. Each disk writes 15 MB/s of its 105, so that happens at one of its three disks about a third of the time, and costs up to the 100 ms in which an allowance is renewed.
 
 The latencies are [the reference cluster's](pushes.md#what-remains-on-separate-machines). The rest is arithmetic.
@@ -46,11 +46,36 @@ A long write pauses for no longer than its last step took. So it keeps half its 
 
 The first column is the main job's load, and its larger packs take about what the real machines' did. Steering halves the p90 of the short ones, and does little for the long ones, which mostly wait for their own bytes.
 
+## On crowded hosts the long pushes fail
+
+`39c9a151` had all of the above, and ran on 256 machines whose hosts were so crowded that nginx had 63% of pulls on time. **13 pushes were given up again,** and 8 to 11% were on time. So the line of reads was at most one cause,
+and the roofline above, with its link of 200 MB/s and its idle cores, does not hold there. The 13 had 47 to 195 MB. Twelve were to repositories that had not switched, and ten went by Xet.
+
+These are the means of the pushes by Xet of over 40 MB that ended, among the half that the report keeps.
+
+| ms | 12 before the switch | 14 after it | What it is |
+|---|---|---|---|
+| The shard waits for other gateways | 1,758 | under 30 | The copy to the legacy hub |
+| The shard waits for that hub | 514 | | |
+| Storing packs | 1,024 | 910 | Up to three times 45 MB leave the gateway, and are then written and read back |
+| A pack waits for the processor | 572 | 598 | Decoding and coding it, at niceness 5. That is about four times its estimated work |
+| The shard waits for disks | 394 | 390 | Reading reused chunks back |
+
+**The largest term lay between two features.** The copy read as a download does, just after the hash had read the same bytes. A strained disk takes such a repeat for a popular read, and sends its reader to the keepers, which fetch the bytes again.
+A download also reads ahead into the cache, which the upload was flushing. That is from the code and these phases, and no disk's log shows it.
+
+An upload's own readings now never go to keepers. While upload memory is plentiful, the copy holds six steps of 4 MiB itself. With a bucket that calls every read popular, and 2 MiB of cache,
+20 MiB take 2 round trips and one request to a keeper, where a download's reading takes 47 and 66. The two changes were counted only together.
+
+Feeding the copy from the hash's own reading would spare the second read too. But the hash, and so the root, would then wait for the legacy hub while it holds memory that other uploads need.
+
+**The next two terms stand.** A gateway would send a pack once if holders passed it on as it came, which needs the streaming write below. And a client's push has the same niceness as migration, which spares pulls at its cost.
+
 ## Not built
 
 | Option | Would spare | Why not |
 |---|---|---|
-| Writing while receiving | 10 of a long pack's 35 ms for a MB | Their pushes have time to spare. A seal would have to wait for a sender's network, and every bucket would need a streaming write. |
+| Writing while receiving | 10 of a long pack's 35 ms for a MB | Their pushes have time to spare unless the hosts are crowded. A seal would have to wait for a sender's network, and every bucket would need a streaming write. |
 | Packs of 4 to 8 MB, on many volumes at once | Most of a long pack's time, and each would fit in one allowance | Three commits and a record for each, and a table for every later reader. Real files would have eight times the records. To do it only for short files would suit the benchmark and no user. |
 | A mark on migration's writes, so that clients' go first | Little | The pushes that are late are the short ones, which now go first by their length. |
 | Pacing long writes and read-backs below the allowance | The wait of the first read that meets an empty one | It needs the disk's speed. A guess from stalls would slow down a disk that is merely shared. |

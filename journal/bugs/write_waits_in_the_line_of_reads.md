@@ -1,6 +1,6 @@
 # A write waited behind every read of its disk
 
-**How it showed.** On 256 machines, 13 pushes were given up after 10 s while a popular repository swamped a few disks. They were not traced, so this is only their probable cause.
+**How it showed.** On 256 machines, 13 pushes were given up after 10 s while a popular repository swamped a few disks. They were not traced. As many were given up after this fix, [for other causes](../writes-on-busy-disks.md#on-crowded-hosts-the-long-pushes-fail).
 
 **Found by.** A reading of a push's path through the disk server, and then a test.
 
