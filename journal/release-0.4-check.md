@@ -3,7 +3,7 @@
 The tester was a model that had written none of the product's code. All builds were optimised, but for `0ec98d25`, from which the upgrades began.
 The machine's 32 cores had a load of 30 to 330 from other work. Every seed was new, and every run is here. Earlier ones are in [the list of fault runs](fault-runs.md).
 
-The recorder ran 65 acts, with 761,191 requests and 720 faults. Of those acts, 30 passed, 32 failed as known, and 3 failed otherwise.
+The recorder ran 79 acts, with 1,053,235 requests and 896 faults. Of those acts, 41 passed, 34 failed as known, and 4 failed otherwise.
 **No run lost a file or gave a wrong answer.**
 
 ## The recorder
@@ -17,18 +17,21 @@ Each number below is an act's seed. An asterisk marks an act that began on `0ec9
 | `a869d76b` | Own disks | `losses` 686559437, `impostors` 969112206, `absentees` 167325471, `locks` 976562022, `shortages` 298356884, `teams` 253273445 | `load` 853725728, `pushes` 979206397 | `zones` 517811578 |
 | `89ff5549` | Own disks |  |  | `keepers` 860599021 |
 | `39c9a151` | Ceph |  | `upgrade`\* 434597579, `mixed`\* 74587154, `regroups`\* 540014628 |  |
-| `39c9a151` | Embedded |  | `mixed`\* 330899933, `upgrade`\* 70010526 |  |
+| `39c9a151` | Embedded | `cells` 494464629, `clones` 110642435, `full` 737894952, `markers` 702242280 | `mixed`\* 330899933, `upgrade`\* 70010526 | `load` 20162782 |
 | `39c9a151` | Own disks | `impostors` 383570979, `mistakes` 223720920, `losses` 499166132, `crowds` 1667312, `restores` 173651483, `absentees` 260265798, `keepers` 692372478 | `power` 419594211, `damage` 956852065, `newcomers` 952519938, `resumes` 33984447, `rights` 851910072, `cuts` 465494075, `regroups` 506026898 | `keepers` 329277971 |
+| `18791a62` | Own disks | `keepers` 456716090, `impostors` 932651919, `zones` 247858867, `restores` 408519470, `mistakes` 214958567, `locks` 905913602, `zones` 635488928 | `load` 143241282, `power` 36792139 |  |
 
 ### The runs that failed
 
 | Commit | Act | Seed | What happened | Verdict |
 |---|---|---|---|---|
 | `89ff5549` | `keepers` | 860599021 | It counted no bytes through keepers. | The new act asked for a metric by the wrong name. |
-| `a869d76b` | `zones` | 517811578 | Two purges got a 503 while disk servers turned TLS on. | A known refusal, which the act does not excuse. |
+| `a869d76b` | `zones` | 517811578 | Two purges got a 503 while disk servers turned TLS on. | A known refusal, which the act does not excuse. `cb4c91b5` fixed it. |
 | `39c9a151` | `keepers` | 329277971 | The same. | The same. |
+| `39c9a151` | `load` | 20162782 | huggingface_hub 0.36 got a 412 as it resumed a download, just after its gateway had been killed. The path had had other versions. | A known refusal, which the judge lists apart only for curl and wget. The judge is unchanged. |
 
 One more run of `keepers`, with the seed 5, was cut short on purpose to read the gateways' metrics.
+Three on `18791a62` were stopped in their first minutes to relieve the machine, and were not judged: `losses` 518906223, and embedded `power` 703440687 and `load` 904585514.
 
 ### What the recorder gained
 
@@ -65,6 +68,18 @@ On `a869d76b`, 272 of the 281 held, with llama.cpp and Ollama on the path. None 
 The upgrade's script reports 190 changes to the command line, since it reads `serve --help`, which now hides most settings. Each of those flags is still accepted.
 Only the users' `--token` is gone, and `--inspect-reused` takes only `true`.
 
+## What users tried
+
+| Commit | What | Result |
+|---|---|---|
+| `a90fa1d7`, a debug build | Pushes of 257 to 2,100 small files, some of them equal, with 1 to 8 streams. Each folder was changed, and its next push was killed and run again. | Every pull was exact, and `check --read-data` passed. |
+| `e0efef17`, a debug build | An account that had used up the new allowance for history (`ac9f2944`) tried to free some. | **It broke P46 and P102.** A commit that only deleted a file was refused, as were git's deletion of a branch, a squash and a rename. Deleting its only repository freed nothing for 22 days. The allowance was taken out again. |
+
+Two known delays had no test, and now have scripts that are expected to fail. Neither rests on a clock, and each gave the same result in five runs of five.
+
+- `rename_reads_its_history_behind_the_fence` counts 11 calls at 100 commits, and 49 at 1,000.
+- `old_library_cannot_resume` reproduces the 412 that `load` met. The next run of the library succeeds, as the known issues say.
+
 ## A second reading
 
 | Change | Verdict |
@@ -73,6 +88,8 @@ Only the users' `--token` is gone, and `--inspect-reused` takes only `true`.
 | No store below level four is served (`da241918`). | Three tests went with the code that they tested. The refusal of a squash and a prune is now tested at level four. |
 | `--inspect-reused=false` is refused (`b69e2654`). | As strict. The benchmark now finds an old build's flags in `config --help`, which `0ec98d25` and the baseline both have. |
 | A test of rot in the logs has a longer entry (`23e4c5ae`). | As strict, since short entries have a test of their own. |
+| The test of an unnoticed seal hides it from the new question about a disk's load (`69591fdf`). | As strict. Otherwise it would no longer reach the refusal. |
+| A visit's later runs do not wait for the last one's new tokens (`d2dc79ac`). | No easier: that work now goes on beside the run. |
 
 New tests that draw seeds or use real sockets ran again and again on the loaded machine.
 
@@ -81,3 +98,7 @@ New tests that draw seeds or use real sockets ran again and again on the loaded 
 | The three of a disk's load | 300 | 0 |
 | The six that choose disks for packs and reads | 426 | 0 |
 | The three of popular content | 85 | 0. In the 26 that were read, the nearest figure to its limit was a keeper's 73 MB, of 120. |
+| A disk's tests of its load, its age and a full line | 75 | 0 |
+| The two of a store's slow creator | 33 | 0 |
+| Nine scenarios of late commits, untried tokens and known issues | 12 | 0 |
+| Pulls beside a stalled import; all tests of the logs' places | 7; 3 | 0 |
