@@ -71,5 +71,5 @@ fn a_crowd_on_one_pack_is_served_by_many_keepers_even_while_some_are_frozen() {
 #[test]
 fn one_stripe_that_every_gateway_wants_is_relayed() {
     let (outcome, _) = play(cluster(330, 300), MB, 900, |_| 0..MB);
-    assert!(from_one_keeper(&outcome) < 60 * MB);
+    assert!(from_disks(&outcome) < 120 * MB && from_one_keeper(&outcome) < 60 * MB);
 }
