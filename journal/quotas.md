@@ -20,22 +20,24 @@ miss it, and it leaves out migration's imports. The earlier checks only spare th
 
 The status is 403 and not 507, because some versions of `hf_xet` retry any 5xx and then sleep for hours.
 
-## History
+## An allowance for history was built, and taken out
 
-Commits, tags and trees lie in the metadata store, and counted against nothing. One push of 200 empty commits took 54 MB there, under a quota of 1 MB. None of these options was timed.
+Commits, tags and trees lie in the metadata store, and count against nothing. One push of 200 empty commits took 54 MB there, under a quota of 1 MB. None of these options was timed.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
-| Add their bytes to the account's use. | A quota of 500 GB would still allow sixty etcd groups. And an account that is over its quota may commit files that it has. |
+| Add their bytes to the account's use. | A quota of 500 GB would still allow sixty etcd groups. |
 | Add them with a large weight. | Every figure of use would change at the upgrade, and no longer be the sum of the files. |
 | Count commits. | One can take 200 bytes or 16 MB. |
-| **An allowance of their own: 256 MiB, and a ten-thousandth of the quota.** | Chosen. |
+| An allowance of their own: 256 MiB, and a ten-thousandth of the quota. | Built: [`allowance-for-history.patch`](trials/allowance-for-history.patch), which applies to ca03f2d7. |
 
-It uses the files' estimate and count. A request's transactions are added up as they are sent, so no route has to predict its size, and the sum errs upwards. The history is counted only when that sum reaches the allowance.
-A deleted repository counts until it is collected, or a writer could fill the store within the grace.
+It used the files' estimate and count. A request's transactions were added up as they were sent, and the history was counted when that sum reached the allowance. It stopped long messages, tags and large trees, by the API and by git.
 
-A request that begins within the allowance is finished, so an account can exceed it by the requests that it has under way. Commits that migration imports are never refused, and count from the next count on.
-An account without a quota has no limit. Nor do the records of uploads that are never committed, or of a bucket's keys, which count only by their files' lengths.
+**It broke two promises,** as an independent test showed. Deleting is never refused (P46), and an account that is over its quota can still commit files that it has (P102).
+With the allowance used up, a commit that only deleted a file got a 403, and so did a squash and a push that only deleted a ref. A deleted repository freed nothing until its grace had ended.
+
+The last three could be mended. But a deletion of a file is a commit, and so is a new path for a file that the account has. While both are never refused, nothing bounds the number of commits.
+So this needs a narrower promise first, and a way to free a history's records, which a squash keeps. `known_issue_no_quota_bounds_a_history` shows the gap.
 
 ## The audit log
 

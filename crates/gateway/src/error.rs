@@ -12,7 +12,7 @@ use tessera_catalog::{CommitId, Error as CatalogError};
 use tessera_hub::Error as HubError;
 use tessera_hub::upstream::{Absent, Error as LegacyError};
 use tessera_runtime::{ErrorKind, OverBudget};
-use tessera_store::Error::{Blocked, HistoryOverQuota, OverQuota, Retired};
+use tessera_store::Error::{Blocked, OverQuota, Retired};
 
 /// Messages quote what clients sent, and must still fit in a header.
 const MAX_MESSAGE_CHARACTERS: usize = 600;
@@ -156,7 +156,7 @@ impl From<HubError> for Error {
             | HubError::Catalog(CatalogError::Store(Blocked { .. })) => {
                 reply.code = Some("Blocked")
             }
-            HubError::Store(OverQuota { .. } | HistoryOverQuota { .. })
+            HubError::Store(OverQuota { .. })
             | HubError::Catalog(CatalogError::Store(OverQuota { .. })) => {
                 reply.code = Some(OVER_QUOTA)
             }

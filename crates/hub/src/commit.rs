@@ -246,11 +246,6 @@ impl Hub {
             let keys = self.catalog.keys(draft.repository.id);
             return Box::pin(KeyCommit { hub: self, draft, keys }.make()).await;
         }
-        let id = draft.repository.id;
-        self.store.with_room_for_history(id, self.commit_to_branch(draft)).await
-    }
-
-    async fn commit_to_branch(&self, draft: &mut Draft) -> Result<CommitId> {
         let is_inline = |change: &Change| matches!(change, Change::Put(_, File { lfs: false, .. }));
         let has_inline_files = draft.proposal.changes.iter().any(is_inline);
         if !draft.copies.is_empty() || has_inline_files {

@@ -56,8 +56,7 @@ impl Hub {
             copy.require_free_name(caller).await?;
             self.settle_owner(caller, to.owner()).await?;
             let duplicate = Duplicate { hub: self, caller, source, right, copy };
-            let make = copy.or_abandon(Box::pin(duplicate.make(private, attempt == ATTEMPTS)));
-            if self.store.with_room_for_history(copy.id, Box::pin(make)).await? {
+            if copy.or_abandon(Box::pin(duplicate.make(private, attempt == ATTEMPTS))).await? {
                 return Ok(());
             }
         }

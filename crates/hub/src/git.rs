@@ -100,17 +100,6 @@ impl Hub {
         pack: Spool,
     ) -> Result<Vec<Option<String>>> {
         self.require_writer(caller, repository).await?;
-        let push = self.take_push(caller, repository, commands, pack);
-        self.store.with_room_for_history(repository.id, push).await
-    }
-
-    async fn take_push(
-        &self,
-        caller: &Caller,
-        repository: &Repository,
-        commands: &Commands,
-        pack: Spool,
-    ) -> Result<Vec<Option<String>>> {
         let refs = self.git_refs(repository).await?;
         let (mut refusals, mut allowed, mut places) = (Vec::new(), Vec::new(), Vec::new());
         for (place, verdict) in refs.judge(&commands.updates).into_iter().enumerate() {

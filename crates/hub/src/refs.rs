@@ -88,10 +88,7 @@ impl Hub {
                         let create = || {
                             self.catalog.create_ref_with(&repository, new, snapshot.head, message)
                         };
-                        return self
-                            .store
-                            .with_room_for_history(repository.id, Box::pin(hold(create)))
-                            .await;
+                        return hold(create).await;
                     }
                 };
             new.check()?;
@@ -134,8 +131,7 @@ impl Hub {
         }
         let repository = self.open_history(caller, name, Access::Write).await?;
         let new = (branch.strip_prefix("refs/heads/").unwrap_or(branch), CommitId::random());
-        let squash = hold(|| self.catalog.squash(&repository, new, message, caller.name()));
-        self.store.with_room_for_history(repository.id, Box::pin(squash)).await
+        hold(|| self.catalog.squash(&repository, new, message, caller.name())).await
     }
 
     /// Deletes a branch or tag.

@@ -90,8 +90,7 @@ impl Hub {
             Some(private) => private,
             None => self.may_default_to_private(caller, name.owner()).await?,
         };
-        let create = hold(|| self.catalog.create(name, id, private, caller.name()));
-        let made = self.store.with_room_for_history(id, Box::pin(create)).await?;
+        let made = hold(|| self.catalog.create(name, id, private, caller.name())).await?;
         // If this fails, the repository hides the old name, and its deletion ends it.
         self.catalog.reuse_old_name(name).await.ok();
         Ok(made)

@@ -55,10 +55,6 @@ pub enum Error {
         "storage quota exceeded: {account} stores {used} of {limit} bytes, and this needs {needed} more. Delete files or repositories for good, or ask an operator to raise the quota"
     )]
     OverQuota { account: Arc<str>, limit: u64, used: u64, needed: u64 },
-    #[error(
-        "storage quota exceeded: {account}'s commits, trees and tags take {used} of {limit} bytes. Delete a repository and wait for its collection, or ask an operator to raise the quota or --history-allowance"
-    )]
-    HistoryOverQuota { account: Arc<str>, limit: u64, used: u64 },
     #[error("the storage quota may be used up, but its files could not be counted yet: try again")]
     Uncounted,
     #[error(
@@ -113,7 +109,7 @@ impl Error {
             | Self::NoSpareCell
             | Self::Silent { .. } => ErrorKind::Retry,
             // Not `Full`, whose status Xet clients retry for hours.
-            Self::OverQuota { .. } | Self::HistoryOverQuota { .. } => ErrorKind::Denied,
+            Self::OverQuota { .. } => ErrorKind::Denied,
             Self::QuotaOfAnother { .. } => ErrorKind::Conflict,
             Self::Damaged { .. } => ErrorKind::Corrupt,
             Self::NeedsPack => ErrorKind::Internal,

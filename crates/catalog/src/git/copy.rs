@@ -1,4 +1,4 @@
-//! Copies, counts and clears all of a repository's git records.
+//! Copies and clears all of a repository's git records.
 //!
 //! Invariant (kept): the copy has all that its objects name, however busy its source is.
 
@@ -14,7 +14,6 @@ use super::recent::Tip;
 use super::refs::{GitTag, Rewritten};
 use super::twins::GitTwin;
 use super::{GitObject, Stored, id_in};
-use crate::history_size::HistorySize;
 use crate::{Catalog, Error, Result, TagObject};
 
 #[tessera_runtime::boxed]
@@ -69,18 +68,5 @@ impl Catalog {
         self.metadata.delete_all(id.key::<GitTwin>()).await?;
         self.metadata.delete_all(id.key::<Stored>()).await?;
         Ok(self.metadata.delete_all(id.key::<Piece>()).await?)
-    }
-}
-
-#[tessera_runtime::boxed]
-impl HistorySize<'_> {
-    pub(crate) async fn add_git_records(&mut self) -> tessera_store::Result<()> {
-        self.add::<Receipt>().await?;
-        self.add::<Tip>().await?;
-        self.add::<Rewritten>().await?;
-        self.add::<GitTag>().await?;
-        self.add::<GitTwin>().await?;
-        self.add::<Stored>().await?;
-        self.add::<Piece>().await
     }
 }

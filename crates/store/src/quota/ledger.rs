@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tessera_metadata::{Key, Metadata, Meter, Transaction};
+use tessera_metadata::{Key, Metadata, Transaction};
 use tokio::time::{Instant, timeout};
 
 use super::reservation::Reserved;
@@ -35,8 +35,6 @@ pub(super) struct Ledger {
     /// See [`RepositoryId::account`](crate::RepositoryId::account).
     account: Vec<u8>,
     pub(super) balance: Mutex<Balance>,
-    /// The history that was written through this node, and is not in the record yet.
-    pub(super) history: Meter,
     /// One report is made at a time, for all who wait, so that a node's own do not conflict.
     reporting: tokio::sync::Mutex<()>,
     /// Held while this node counts. It says when the last count began, and when the next may.
@@ -73,12 +71,11 @@ impl Store {
     pub(super) fn ledger(&self, account: &[u8]) -> Arc<Ledger> {
         let new = || {
             let (metadata, account) = (self.metadata().clone(), account.to_vec());
-            let (balance, history, reporting, counting) = Default::default();
+            let (balance, reporting, counting) = Default::default();
             Ok::<_, Infallible>(Arc::new(Ledger {
                 metadata,
                 account,
                 balance,
-                history,
                 reporting,
                 counting,
             }))
@@ -136,19 +133,6 @@ impl Ledger {
         if bytes > 0 {
             let add = |quota: Quota| Some(Quota { used_bytes: quota.used_bytes + bytes, ..quota });
             self.update(add, bytes).await?;
-        }
-        Ok(())
-    }
-
-    /// The same for its history, if that is over `least_bytes`.
-    pub(super) async fn report_history(&self, least_bytes: u64) -> Result<()> {
-        let _turn = self.reporting.lock().await;
-        let bytes = self.history.bytes();
-        if bytes > least_bytes {
-            let add =
-                |quota: Quota| Some(Quota { history_bytes: quota.history_bytes + bytes, ..quota });
-            self.update(add, 0).await?;
-            self.history.subtract(bytes);
         }
         Ok(())
     }

@@ -28,11 +28,7 @@ struct Native {
 
 impl Native {
     async fn start() -> Result<Self> {
-        Self::with(&[]).await
-    }
-
-    async fn with(flags: &[&str]) -> Result<Self> {
-        let node = Node::options().args(flags).start().await?;
+        let node = Node::options().start().await?;
         let token = node.operator.run(&["token", "create", "ada"]).await?.trim().to_owned();
         let model = Client::new(&node.url).token(&token).model(MODEL);
         model.create(false).await?;
@@ -329,16 +325,6 @@ async fn pushes_that_each_fit_in_the_quota_add_up() -> Result<()> {
         clone.run(push).await?;
     }
     ensure_refused(clone.run(push).await, &["quota"])
-}
-
-#[tokio::test]
-async fn pushes_of_long_messages_use_up_the_allowance_for_history() -> Result<()> {
-    let it = Native::with(&["--history-allowance=100kB"]).await?;
-    it.node.operator.run(&["quota", "set", "ada", "1MB"]).await?;
-    let clone = it.clone("").await?;
-    let push = "head -c 90000 /dev/urandom | base64 | git commit -q --allow-empty -F -; git push";
-    clone.run(push).await?;
-    ensure_refused(clone.run(push).await, &["commits, trees and tags"])
 }
 
 #[tokio::test]
