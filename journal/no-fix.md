@@ -1,12 +1,63 @@
 # Bugs that were said to have no fix
 
+## Those of 0.4
+
+This is a model's classification of every loss, wrong answer and hole in [the known issues](../docs/known-issues.md). It rests on reading, and on the tests that it names. The rule for an argument is [below](#an-earlier-review).
+
+### With a fix left to try
+
+None of these fixes has been tried, except the last. Each test is expected to fail, and its name begins with `known_issue_`.
+
+| Entry | To try | Test |
+|---|---|---|
+| A folder's retry undoes a commit, if its first try is over 200 commits back | Search all 15 minutes, but first let a commit pass that adds a file which the repository has never had. | `a_second_try_undoes_a_correction_after_200_commits` |
+| A stale replica skips a copy, if a tag has the branch's name | Confirm the branch's head too, and hold the request until both agree. | `a_stale_head_is_believed_if_a_tag_has_its_branchs_name` |
+| Two creations of a tag get a 503, and it shows the wrong message | Show none after two offers, and take the words from git where the hub has it. | `a_tag_shows_the_words_of_a_creation_that_failed` |
+| A purged file returns after a restore and a second undelete | Let a restore put tombstones in a deleted repository. | `a_second_undelete_brings_back_a_purged_file` |
+| A place that has lost writes hides an entry | After a restart, count its absences only once it has been compared, unless all have restarted. | `a_place_that_has_lost_a_write_unseen_hides_it_from_a_node` |
+| The notes of blocks and revocations have no checksum | Add one, at a new format level. Only a label can be wrong. | `a_check_misses_a_flipped_bit_in_the_note_of_a_block` |
+| A URL that is signed in its path outlives its file | Refuse those of any type, unless the operator lists the route. Avatars and scripts would then need listing. | `a_url_that_is_signed_in_its_path_outlives_a_deletion_if_it_gives_json` |
+| A block misses an inline file in git's SHA-256 format | Hash a passed file before its end is sent, and search that repository's history as the others' is. | `a_block_misses_an_inline_file_in_the_sha256_format` |
+| A squash leaves a file to its hash and its URLs, and a restore undoes a squash | Admit a reader by hash only to what the refs reach. Log squashes. | `a_squash_leaves_a_dropped_file_to_whoever_knows_its_hash`, for the hash alone |
+| A restore repeats a purge that was undone | Copy a tombstone with its date, and carry undoings by the hub's `_id`. | None |
+| A purge in a salvaged repository is not repeated in the hub's original | Log the original's `_id` with it. | None |
+| A file that was purged and uploaded again stays hidden in a renamed copy | Let the upload end the purge in the index, and not only in the copies that exist. | None |
+| A purge by an inline file's hash deletes it | Refuse it as never listed, and give such files another way to be purged. | None |
+| A file that is first listed in a full store counts as never shown | Record that listing in the reserve. | None |
+| A purged file with an unreadable manifest loses one interval of its grace | Keep all that is condemned while such remains exist. | None |
+| An undelete misses a token whose trial an earlier release had under way | Treat all of the owner's legacy tokens as untried there. | None |
+| `verify` misses a direct write after a copy in doubt, or by the clocks of 0.2 and 0.3 | Name all such keys, and ask the operator. | None |
+| The legacy hub is tried only once | Try it again before each switch. That narrows the gap and does not close it. | None |
+| No quota counts commits, tags or trees | [It was built](quotas.md#an-allowance-for-history-was-built-and-taken-out), and needs a narrower promise. | `no_quota_bounds_a_history` |
+
+### With none
+
+| Entry | Why |
+|---|---|
+| `dead_gateway_stale_cache`, `file_system_read_mixes`, `large_folder_retry_undoes_commit`, `replaced_folder_loses_unchanged_file`, `unused_old_name_is_forgotten`, `old_name_denied_throughout` | The arguments below hold. |
+| `reopened_file_is_cut_off`, `second_thread_misfiles`, `library_without_cookies_misfiles`, `huge_file_ranges_unverified` | Their fixes were tried. Their pages say what no server can see or wait for. |
+| `rollback_without_a_trace`, `two_damaged_members_are_believed` | Every witness that can be asked gives the same answer as in a sound store. One more witness would move the limit by one fault. |
+| `first_commit_deletes_a_folder`, `two_false_answers_delete_a_folder`, and the empty commit that stays | The hub's only condition is a parent, and its word is all that shows a folder. |
+| `token_shown_once_is_forgotten` | To store every text that a stranger sends would let anybody fill the store. An inventory can state the token. |
+| `a_shared_token_shares_its_listing` | A purge names neither its process nor its listing. |
+| A key that the old server hides after a failed PUT; a direct write that repeats an ETag | The server answers exactly as it would if nothing had happened. |
+| A ref of 64 hex digits; the message for a pruned commit | The library decides both by itself. No new ref can have such a name. |
+| A host that names an absent bucket | It looks like any other name of the site. `--s3-domain` states the difference. |
+| Deleting `/a` in a bucket that 0.2 took; a limit of 0.3 on a renamed member | Those releases did not record what would tell the cases apart, and a refusal would stop honest use. |
+| A repository that is hidden directly on the hub | The hub tells nobody. Asking at each download would only shorten the delay. |
+| The policies of a legacy bucket's key; a legacy token's rights in what is made here | Neither server states them, and there is nothing to try them on. |
+| A copy of etcd at the store's addresses; a restore beside a running worker with three or four places | The copy is the original in every byte. Two such places need not meet if any two may be lost. |
+| `--done-on-the-hub`, `--legacy-passed-routes` and a waiver of `unfit-hub` | They exist for what Tessera cannot see. |
+
+## An earlier review
+
 This is a model's review, by reading, of 313375d5. Nothing was built or run, so every fix below was untried then.
 Each argument in [`bugs/`](bugs) was compared with the code. Those marked (†) rest on what a client, a hub or a disk shows: only their reasoning was checked, and their recordings were believed.
 
 An argument holds if every fix would guess at a client's intent, risk another loss or wrong answer, or refuse ordinary use with no way out.
 A price in speed or availability does not make it hold. Nor does it hold merely because two cases look alike, if both can be refused until a client lists again or the operator decides.
 
-## The arguments
+### The arguments
 
 These have been tried since, and their pages have the outcome: `huge_file_ranges_unverified`, `token_after_loss_is_untried`, `name_without_id_changes_hands`, `renamed_member_with_a_new_token`,
 `hashed_token_outlives_revocation`, `retried_folder_upload_undoes_commit`, `reopened_file_is_cut_off`, `restarted_gateway_hangs_xet` and `stale_replica_skips_a_copy`.
