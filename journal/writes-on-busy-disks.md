@@ -67,6 +67,9 @@ A download also reads ahead into the cache, which the upload was flushing. That 
 An upload's own readings now never go to keepers. While upload memory is plentiful, the copy holds six steps of 4 MiB itself. With a bucket that calls every read popular, and 2 MiB of cache,
 20 MiB take 2 round trips and one request to a keeper, where a download's reading takes 47 and 66. The two changes were counted only together.
 
+In a second run on 256 machines, with that and other changes, four pushes were given up, three of them whole files. Eight such pushes by Xet waited 184 ms for other gateways, and 978 for the legacy hub.
+Its hosts differed, and still only 11% of all pushes were on time.
+
 Feeding the copy from the hash's own reading would spare the second read too. But the hash, and so the root, would then wait for the legacy hub while it holds memory that other uploads need.
 
 **The next two terms stand.** A gateway would send a pack once if holders passed it on as it came, which needs the streaming write below. And a client's push has the same niceness as migration, which spares pulls at its cost.
