@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future;
-use lab_cluster::{Cluster, Lifetime};
-use lab_scenarios::eventually;
+use lab_cluster::{ADMIN_TOKEN, Cluster, Lifetime, Node, Objects, Options, Shape};
+use lab_driver::{Client, Protocol};
+use lab_scenarios::files::{MIB, noise};
+use lab_scenarios::{ensure_file, eventually};
 use tessera_metadata::{EtcdSettings, Partition};
 
 use crate::addresses::{OneEntry, replace};
@@ -18,7 +20,7 @@ async fn split_off_a_twin(cluster: &Cluster) -> Result<Cluster> {
     let groups = || (0..cluster.etcd_group_count()).map(|group| cluster.etcd_members(group));
     cluster.down().await?;
     groups().flatten().try_for_each(|it| copy_disk(&cluster.data(&it), &twin.data(&it)))?;
-    cluster.up().await?;
+    cluster.start_engines().await?;
     let move_all = async |members: Vec<String>| {
         for member in members {
             replace(cluster, &member).await?;
@@ -26,7 +28,7 @@ async fn split_off_a_twin(cluster: &Cluster) -> Result<Cluster> {
         anyhow::Ok(())
     };
     future::try_join_all(groups().map(move_all)).await?;
-    twin.up().await.map(|()| twin)
+    twin.start_engines().await.map(|()| twin)
 }
 
 #[tokio::test]
@@ -75,4 +77,32 @@ async fn a_node_of_a_copy_does_not_go_over_to_the_original_when_its_members_stop
     ensure!(node.put(&token(first, 0), &Token(0)).await.is_err(), "the original took its write");
     copy.up().await?;
     eventually("it is back with the copy", async || Ok(tokens(&node, first).await.is_ok())).await
+}
+
+/// The members that have moved are the copy here, since the servers' settings name the first addresses.
+#[tokio::test]
+async fn a_node_of_a_copy_cannot_collect_the_packs_on_the_originals_disks() -> Result<()> {
+    let shape = Shape { nodes: 1, etcd_groups: 1, disks: 4, ..Shape::default().on(Objects::Disks) };
+    let cluster = Cluster::temporary(shape, Options::default()).await?;
+    let original = split_off_a_twin(&cluster).await?;
+    cluster.start_nodes().await?;
+    let model = Client::new(&cluster.describe().gateways[0]).token(ADMIN_TOKEN).model("ada/engine");
+    model.create(false).await?;
+    model.push(Protocol::WholeFile, "main", "weights", noise(1, MIB)).await?;
+
+    let (file, mut settings) = (cluster.data("copy.toml"), cluster.node_configuration(Vec::new())?);
+    for (first, moved) in original.etcd_urls(0).iter().zip(cluster.etcd_urls(0)) {
+        settings = settings.replace(&format!("\"{first}\""), &format!("\"{moved}\""));
+    }
+    std::fs::write(&file, settings)?;
+    let options = Node::options().args(&["--config", &file.to_string_lossy()]);
+    let options = cluster.disk_keys().iter().fold(options, |it, (name, key)| it.env(name, key));
+    let collection =
+        async { options.start().await?.operator.run(&["gc", "run", "--grace", "0s"]).await };
+    let refusal = format!("{:#}", collection.await.err().context("the copy has collected")?);
+    ensure!(refusal.contains("has lost acknowledged writes"), "{refusal}");
+    cluster.stop_nodes().await?;
+    cluster.start_nodes().await?;
+    ensure_file(&model, "main", "weights", &noise(1, MIB)).await?;
+    cluster.operator().run(&["check", "--read-data"]).await.map(drop)
 }
