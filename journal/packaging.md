@@ -35,3 +35,5 @@ Compiling SQLite twice would have meant copying its crate's twenty flags, and ha
 ## Packages
 
 Every dependency within the workspace has a version. Cargo finds only publishable members when it packages their dependents, so the laboratory's libraries lost `publish = false` too.
+
+`cargo package --no-verify` makes all 54 packages, and they pass `cargo check` once unpacked outside the checkout. Cargo's own verification builds each by itself. It had passed 17 when it was stopped, after ten minutes.
