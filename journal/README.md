@@ -10,6 +10,7 @@ The testers and reviewers that these pages name are models.
 | About | Entry | What we had wrong |
 |---|---|---|
 | Measuring | [The main job](main-job.md), [its data](checkpoint-data.md), [the baseline](baseline.md) | That processor time is steady on a shared machine. |
+| | [The figures of release 0.4](release-0.4-figures.md), and [of earlier builds](earlier-figures.md) | That 2 GB would show what 10 GB costs. |
 | | [From 16 machines to 128](scaling.md) | That a busy etcd was what held migration back. |
 | | [The commits of a migrated repository](a-repositorys-commits.md) | That one job could take a repository to its switch in eight. |
 | | [Migration with a thousand workers](many-workers.md) | That pushes, and not new members, would keep a large account from switching. |

@@ -2,7 +2,7 @@
 
 The baseline is commit **`ffbc4bd`**: the first that had the store, migration, collection and the cluster
 together. It has private caches only, reads through etcd's log, and no speed work. Later versions are measured
-against it; [performance](../docs/performance.md) has the comparison.
+against it; [release 0.4's figures](release-0.4-figures.md#beside-the-baseline) have the comparison.
 
 ## Its figures
 

@@ -34,4 +34,4 @@ That misses half. `tessera` is ready after about 228 s, and the rest is the link
 ## What is left
 
 [`trials/smaller-release.patch`](trials/smaller-release.patch) has that profile, and boxes each benchmark, which has not been timed or compiled to the end. The write's path is in [the patch of the seams](seams.md).
-It is not in the tree, because **nodes take about 15% more processor with it** in [the main job](main-job-on-disks.md#a-smaller-release). Boxed futures showed no such cost. A rebuild after a change in `store` has not been timed.
+It is not in the tree, because **nodes take about 15% more processor with it** in [the main job](main-job-on-disks.md#a-smaller-release). Boxed futures showed no such cost. [Release 0.4's figures](release-0.4-figures.md#the-build) have the tree's own times.

@@ -53,7 +53,7 @@ The sixtieth over the first, with whole runs. Each figure is the median of a run
 Before whole runs, the busy machine gave 0.63 and 0.65 with no cap, 0.65 with 6 packs and 0.52 with
 short stretches. Single rounds there ranged down to 0.19, so these rank nothing, and the idle machine
 was not run before the change. Trust the counts. All these runs read up to 32 MiB ahead, which is no
-longer the default with S3; [the results](../docs/space.md) have later ones.
+longer the default with S3; [the earlier figures](earlier-figures.md#the-sixtieth-checkpoint-cold) have later ones.
 
 ## The choice: no cap, by default
 

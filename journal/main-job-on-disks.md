@@ -66,7 +66,7 @@ So the last runs, of `5b997fbb`, took turns with runs in which etcd did not sync
 - **The left column's figures for each core are no achievement.** They divide the offered load by the cores of a cluster that was mostly waiting.
 - **2.2 for each core is out of reach even then.** It allows 13.6 cores, and the nodes alone take 11.4.
 
-[The performance page](../docs/performance.md#the-main-job-on-one-machine) has the other runs of that build.
+[The earlier figures](earlier-figures.md#the-main-job-on-one-machine) have the other runs of that build.
 At 14 Gb/s on disks, etcd takes 3.1 cores for about 13,000 batches in 10 s, of which under 1,000 are reads from two members.
 Of about 3,400 commits, 900 are hints, 900 files, 550 jobs, 300 migration, and 200 to 250 each tokens, notes and names. Its target of 1.6 cores needs fewer of all of them.
 

@@ -82,7 +82,7 @@ it. Next we would move it to others, to see how much of the rest is ours.
 
 ## A legacy hub with one core
 
-`measure migration-cost --legacy-cores 1` keeps the hub on one core, and all else on the others. **It has not yet run on a quiet machine, so the target of 1.25 is not shown.**
+`measure migration-cost --legacy-cores 1` keeps the hub on one core, and all else on the others. [Its one run on a quiet machine](release-0.4-figures.md#other-runs) came later.
 Two runs were made on a busy machine, with a poorly optimised build from before [tokens were tried after the switch](../docs/migrate/tokens.md).
 
 | Load | p99 of all pulls, without and with migration | Ratio |

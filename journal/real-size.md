@@ -6,7 +6,7 @@ The main job's files are a thousandth of their size, which hides what a user wai
 `aws s3 cp` took five times as long. A push of a tenth took as long as sending MinIO everything, and read the stored file twice. Small files took 2.6 times as long,
 and an upload before the switch 2.5 times the legacy hub's time.
 
-`tessera-lab measure real-size` repeats that study, and [the manual](../docs/performance.md) has its present figures. The figures here are single runs with 1 GB,
+`tessera-lab measure real-size` repeats that study, and [the manual](../docs/performance.md#real-sizes) has its present figures. The figures here are single runs with 1 GB,
 at a raised priority, on 32 cores under a load of 60 to 110. They show causes, and are too noisy to rank small changes.
 
 ## What the benchmark stands for
@@ -85,7 +85,7 @@ Receiving bodies into the arena would probably do the same for nothing.
 ## On a quiet machine
 
 `measure real-size --size 2GB --targets-only --downloads /dev/shm --check` has run once on 32 AMD EPYC cores that ran nothing else, and once before on Xeon cores that also ran the tests.
-The machines differ, so the columns show no gain or loss of the code. The targets are in [the manual](../docs/performance.md#real-clients-beside-minio).
+The machines differ, so the columns show no gain or loss of the code. The targets are with [the earlier figures](earlier-figures.md#real-clients-beside-minio).
 
 | Over the time of MinIO, or of the legacy hub | `f1d5439f`, busy | `c808423f`, quiet |
 |---|---|---|
@@ -115,7 +115,7 @@ Two other misses were looked at and left.
 
 ## What is left
 
-Two targets for speed are still missed, by 12 and 79%, and two more were met by 1% or less in that one run. No run had 10 GB. These are the next things to try.
+Two targets for speed are still missed, by 12 and 79%, and two more were met by 1% or less in that one run. [A later run](release-0.4-figures.md#real-sizes) had 10 GB. These are the next things to try.
 
 - A part's PUT waits for the MD5 of its whole pack, and its read-back for the PUT. A cell with `checksum = "crc64nvme"` spares the first.
 - A small file's root and hint could share their transactions with those of its neighbours.

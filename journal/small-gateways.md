@@ -59,7 +59,7 @@ The first change alone had 0.46 and 0.52, and 69 and 95%.
 
 ## The result
 
-[The table of figures](../docs/performance.md) has three runs of each case with both changes, on an idle machine. The four cases ran at once, on eight cores each.
+[The table of figures](earlier-figures.md#failures-and-overload) has three runs of each case with both changes, on an idle machine. The four cases ran at once, on eight cores each.
 The build had the patch, so a modest account still had twice the slots, and each run was ended 14 s after its overload. Those runs therefore do not show that every held pull finishes. All did in the five whole runs above.
 The host withheld 40, 15 and 2 processor seconds, and every case was worst in the first run and best in the last.
 
