@@ -1,10 +1,10 @@
 # The check of release 0.4
 
 The tester was a model that had written none of the product's code. All builds were optimised, but for `0ec98d25`, from which the upgrades began.
-The machine's 32 cores had a load of 30 to 330 from other work. Every seed was new, and every run is here. Earlier ones are in [the list of fault runs](fault-runs.md).
+The machine's 32 cores had a load of 20 to 450 from other work. Every seed was new, and every run is here. Earlier ones are in [the list of fault runs](fault-runs.md).
 
-The recorder ran 79 acts, with 1,053,235 requests and 896 faults. Of those acts, 41 passed, 34 failed as known, and 4 failed otherwise.
-**No run lost a file or gave a wrong answer.**
+The recorder ran 96 acts, with 1,428,502 requests and 1,130 faults. Of those acts, 43 passed, 48 failed as known, and 5 failed otherwise.
+**No run lost a file or gave a wrong answer.** The last build was `9e803899`, which has one change to the product since `08241d79`.
 
 ## The recorder
 
@@ -19,7 +19,15 @@ Each number below is an act's seed. An asterisk marks an act that began on `0ec9
 | `39c9a151` | Ceph |  | `upgrade`\* 434597579, `mixed`\* 74587154, `regroups`\* 540014628 |  |
 | `39c9a151` | Embedded | `cells` 494464629, `clones` 110642435, `full` 737894952, `markers` 702242280 | `mixed`\* 330899933, `upgrade`\* 70010526 | `load` 20162782 |
 | `39c9a151` | Own disks | `impostors` 383570979, `mistakes` 223720920, `losses` 499166132, `crowds` 1667312, `restores` 173651483, `absentees` 260265798, `keepers` 692372478 | `power` 419594211, `damage` 956852065, `newcomers` 952519938, `resumes` 33984447, `rights` 851910072, `cuts` 465494075, `regroups` 506026898 | `keepers` 329277971 |
-| `18791a62` | Own disks | `keepers` 456716090, `impostors` 932651919, `zones` 247858867, `restores` 408519470, `mistakes` 214958567, `locks` 905913602, `zones` 635488928 | `load` 143241282, `power` 36792139 |  |
+| `18791a62` | Own disks | `keepers` 456716090, `impostors` 932651919, `zones` 247858867, `restores` 408519470, `mistakes` 214958567, `locks` 905913602, `zones` 635488928, `losses` 47218337 | `load` 143241282, `power` 36792139 |  |
+| `18791a62` | Embedded | `refusals` 66900369 | `power` 221743668, `load` 441547862 |  |
+| `18791a62` | Ceph |  | `power` 978640595 |  |
+| `08241d79` | Own disks |  | `load` 73096542, `teams` 404507657, `power` 42924112 | `keepers` 860672859 |
+| `08241d79` | Embedded |  | `load` 157751317, `power` 248714427, `pushes` 270605577 |  |
+| `08241d79` | Ceph |  | `mixed`\* 65556958, `load` 643487819 |  |
+| `9e803899` | Embedded |  | `pushes` 333012512 |  |
+| `9e803899` | Own disks |  | `pushes` 54579469 |  |
+| `9e803899` | Ceph |  | `mixed`\* 488692409 |  |
 
 ### The runs that failed
 
@@ -29,6 +37,7 @@ Each number below is an act's seed. An asterisk marks an act that began on `0ec9
 | `a869d76b` | `zones` | 517811578 | Two purges got a 503 while disk servers turned TLS on. | A known refusal, which the act does not excuse. `cb4c91b5` fixed it. |
 | `39c9a151` | `keepers` | 329277971 | The same. | The same. |
 | `39c9a151` | `load` | 20162782 | huggingface_hub 0.36 got a 412 as it resumed a download, just after its gateway had been killed. The path had had other versions. | A known refusal, which the judge lists apart only for curl and wget. The judge is unchanged. |
+| `08241d79` | `keepers` | 860672859 | Only 7 MB came through keepers in its first part, where it asks for 20. Every pull was right. | It did too little. Its limit is unchanged, and it was not run again. |
 
 One more run of `keepers`, with the seed 5, was cut short on purpose to read the gateways' metrics.
 Three on `18791a62` were stopped in their first minutes to relieve the machine, and were not judged: `losses` 518906223, and embedded `power` 703440687 and `load` 904585514.
@@ -41,6 +50,7 @@ The promises of disks, git and export, P119 to P128, each had an act. Deltas are
   Now a mirror loses its main branch, and each act on disks or git fails unless the plants that it needs were planted.
 - No plant stood for a drain that fails, a disk server that starts without a key, or a forbidden `git push`.
 - No act made sure that reads went through keepers on own disks. `keepers` does, for the new P129, and counts those bytes.
+  With its three gateways, that count was 638, 53 and 7 MB in three runs, as disks came to decline less. So it can do too little by chance, and needs a surer way to strain the disks.
 
 ## The scripts of earlier bugs
 
@@ -57,6 +67,8 @@ On `a869d76b`, 272 of the 281 held, with llama.cpp and Ollama on the path. None 
 | `restart_while_member_rejoins` | The script's flaw | A thread ended while it read `/proc`. It holds if it reads again. |
 | `read_only_cell_stops_collection` | The script's flaw | It counts markers as garbage. A second run left 32 objects, of which 14 were packs, where 21 are allowed. |
 
+These scripts were not run again on a later build. The controls of `held_healing_upload` and `inspected_shard_never_finishes` need `--inspect-reused false`, which is now refused.
+
 ## Git, the demonstrations and the upgrade
 
 | Commit | Check | Result |
@@ -64,6 +76,7 @@ On `a869d76b`, 272 of the 281 held, with llama.cpp and Ollama on the path. None 
 | `a869d76b` | Git's acceptance script: plain, on the cluster, and with an export | 68 of 68, 68 of 68 and 69 of 69 |
 | `a869d76b` | `tessera-lab demo`, and the same with `--gitea`, which is what `cargo xtask demo` runs after its build | Both passed, in 41 and 72 s. |
 | `39c9a151` | The upgrade from `0ec98d25`, embedded and rolling | All 629 answers were the same at each step. |
+| `08241d79` | The same | The same |
 
 The upgrade's script reports 190 changes to the command line, since it reads `serve --help`, which now hides most settings. Each of those flags is still accepted.
 Only the users' `--token` is gone, and `--inspect-reused` takes only `true`.
@@ -90,6 +103,8 @@ Two known delays had no test, and now have scripts that are expected to fail. Ne
 | A test of rot in the logs has a longer entry (`23e4c5ae`). | As strict, since short entries have a test of their own. |
 | The test of an unnoticed seal hides it from the new question about a disk's load (`69591fdf`). | As strict. Otherwise it would no longer reach the refusal. |
 | A visit's later runs do not wait for the last one's new tokens (`d2dc79ac`). | No easier: that work now goes on beside the run. |
+| The test of a group at its quota has every member sync before it kills two (`08241d79`). | **Easier.** It now waits out the seconds in which it had met [a real fault of etcd](bugs/refused_write_returns_after_a_disarm.md), as the guide now tells operators to. That fault is open. `refused_write_returns_after_a_disarm` shows it on one bare member, and failed as expected in six runs of six. |
+| A node makes one read of migration's orders at a time (`9e803899`). | An answer is no older at its call's start than before. After a slow read it can be older at the call's end. |
 
 New tests that draw seeds or use real sockets ran again and again on the loaded machine.
 
