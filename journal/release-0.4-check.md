@@ -4,7 +4,7 @@ The tester was a model that had written none of the product's code. All builds w
 The machine's 32 cores had a load of 20 to 450 from other work. Every seed was new, and every run is here. Earlier ones are in [the list of fault runs](fault-runs.md).
 
 The recorder ran 96 acts, with 1,428,502 requests and 1,130 faults. Of those acts, 43 passed, 48 failed as known, and 5 failed otherwise.
-**No run lost a file or gave a wrong answer.** The last build was `9e803899`, which has one change to the product since `08241d79`.
+**None of them lost a file or gave a wrong answer.** The last build was `9e803899`, which has one change to the product since `08241d79`.
 
 ## The recorder
 
@@ -35,7 +35,7 @@ Each number below is an act's seed. An asterisk marks an act that began on `0ec9
 |---|---|---|---|---|
 | `89ff5549` | `keepers` | 860599021 | It counted no bytes through keepers. | The new act asked for a metric by the wrong name. |
 | `a869d76b` | `zones` | 517811578 | Two purges got a 503 while disk servers turned TLS on. | A known refusal, which the act does not excuse. `cb4c91b5` fixed it. |
-| `39c9a151` | `keepers` | 329277971 | The same. | The same. |
+| `39c9a151` | `keepers` | 329277971 | It counted no bytes through keepers. | The same wrong name. |
 | `39c9a151` | `load` | 20162782 | huggingface_hub 0.36 got a 412 as it resumed a download, just after its gateway had been killed. The path had had other versions. | A known refusal, which the judge lists apart only for curl and wget. The judge is unchanged. |
 | `08241d79` | `keepers` | 860672859 | Only 7 MB came through keepers in its first part, where it asks for 20. Every pull was right. | It did too little. Its limit is unchanged, and it was not run again. |
 
