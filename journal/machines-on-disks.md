@@ -175,3 +175,18 @@ Three things fell short of what we meant to show. The history's own collections 
 The audit ran with the legacy hub still on. And a `verify` of all 261 GB, beside that collection, had not ended after 140 s, when the machines were given back.
 
 With all 139 nodes as workers and no clients, 78 GB migrated in 46 s, or 13.5 Gb/s. Nothing moved for 5 s, then about 30 Gb/s for 18 s, and the tail took 20 s. That plateau is 1.2 Gb/s from each of the hub's 25 mirrors.
+
+## 256 machines, a third time
+
+`d2dc79ac` sends less through keepers, leaves a stalled keeper sooner, copies an upload to the legacy hub straight from the disks, and spaces out the examination of new tokens.
+The layout was the same, but the pulling machines had four cores. That is a change of the laboratory, and these were other hosts, so **the table gives no gain of the product's.**
+
+| 54 Gb/s | On time | Delivered, Gb/s | Pushes on time | Given up: pulls; pushes | Migration, % |
+|---|---|---|---|---|---|
+| nginx | 82.8 / 82.6 | 54.0 | | **1** | |
+| The whole job | 49.6 / 45.3 | 53.8 | 11 | **4 of 6,773; 4 of 393** | 21.6 |
+
+The four pulls went to two machines whose hosts took over half of their time, and spent 7 to 9 s in sending. More cores did not help those. The four pushes had 60 to 195 MB and went to repositories that had not switched. Each spent 2.7 to 5.1 s at the disks.
+Keepers carried 18% of the missed bytes, down from 45. Reads of repositories' records fell from 27 to 10 for each pull, but that work is [only put off](starts-and-new-tokens.md).
+
+All three of these visits gave each pulling machine 1.8 times its load on the 72. So none of them is the 72 made larger, which is what the second question asks for. One more visit keeps every proportion: 260 machines, 134 servers and 43.5 Gb/s.
