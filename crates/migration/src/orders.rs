@@ -214,7 +214,8 @@ pub struct Orders {
     /// The orders, and when the reading of them began.
     cached: Mutex<Option<(Arc<Control>, Instant)>>,
     lifetime: Mutex<Duration>,
-    refreshing: tokio::sync::Mutex<()>,
+    /// Held during a read for [`Self::recent`]. It says when the last such read failed.
+    refreshing: tokio::sync::Mutex<Option<Instant>>,
     news: Arc<Notify>,
 }
 
@@ -288,25 +289,28 @@ impl Orders {
         Ok(is_known || self.current().await?.started.is_some())
     }
 
-    /// The orders as they were a moment ago.
+    /// The orders as they were a moment before this call, or later.
     pub async fn recent(&self) -> Result<Arc<Control>> {
-        if let Some(control) = self.cached_if_recent() {
+        let asked_at = Instant::now();
+        if let Some(control) = self.cached_if_recent_at(asked_at) {
             return Ok(control);
         }
-        // Callers that come together share one read, unless it fails.
-        let first = self.refreshing.try_lock().ok();
-        if first.is_none() {
-            drop(self.refreshing.lock().await);
+        // A node makes one read at a time, however slow reads are (journal/bugs/slow_orders_are_read_by_all.md).
+        let mut failed_at = self.refreshing.lock().await;
+        if let Some(control) = self.cached_if_recent_at(asked_at) {
+            return Ok(control);
         }
-        match self.cached_if_recent() {
-            Some(control) => Ok(control),
-            None => self.current().await,
+        // After a failure, those who waited for it try side by side, or each would wait for all the others to fail.
+        if failed_at.is_some_and(|it| it >= asked_at) {
+            drop(failed_at);
+            return self.current().await;
         }
+        self.current().await.inspect_err(|_| *failed_at = Some(Instant::now()))
     }
 
-    fn cached_if_recent(&self) -> Option<Arc<Control>> {
+    fn cached_if_recent_at(&self, asked_at: Instant) -> Option<Arc<Control>> {
         let (control, read_at) = self.cached.lock().clone()?;
-        (read_at.elapsed() < *self.lifetime.lock()).then_some(control)
+        (asked_at.saturating_duration_since(read_at) < *self.lifetime.lock()).then_some(control)
     }
 
     /// The orders, by a linearizable read.
