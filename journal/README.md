@@ -146,6 +146,7 @@ The testers and reviewers that these pages name are models.
 | | [A benchmark for a thousand machines](visits.md) | That a late cluster has busy processors. |
 | | [The main job on own disks](main-job-on-disks.md) | That the processor was the limit, and that `lto = "off"` only saves time. |
 | | [Own disks on separate machines](machines-on-disks.md) | That a low mean showed the disks to be idle, and that an earlier second request would help. |
+| | [The capacity plan on Ceph](capacity-on-ceph.md) | That etcd's first group would give way only at 1,000 nodes. |
 | | [Popular content on own disks](popular-content.md) | That a disk which has been behind is short of speed. |
 | | [A cluster on one machine, and its busy cell](busy-cells.md) | That the disk was the limit, and that a quicker build would do for measuring. |
 | | [What an idle node costs](idle-nodes.md) | |

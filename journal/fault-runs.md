@@ -3044,7 +3044,7 @@ The whole suite passed once, with 2,945 tests. Torture's 14 tests then passed tw
 The upgrade from `0ec98d25` gave the same 629 answers at each of its steps, both embedded and rolling. These were debug builds. The recorder last ran on `f1d5439f`.
 
 The recorder then ran nine acts side by side on that code, at a load of about 78. `teams`, `losses`, `impostors`, `absentees`, `locks` and `shortages` passed, and embedded `load` had only known breaches. **Two failed, each on one 503 that nothing excuses,** and both were traced afterwards ([`load`](bugs/missed_commit_meets_a_deletion.md), [`zones`](bugs/purge_fails_while_places_move.md)).
-With those fixes, on 18791a62, one run of each with its seed had no new breach. A seed does not repeat the timing, so the tests on those pages are the better evidence.
+With those fixes, on d2dc79ac, one run of each with its seed had no new breach. A seed does not repeat the timing, so the tests on those pages are the better evidence.
 
 | Act | Seed | The request |
 |---|---|---|

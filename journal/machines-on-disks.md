@@ -128,7 +128,7 @@ From then on, the first report comes after 130 s, and each further main job take
 
 ## The questions for 0.4
 
-One machine can show that popular content spares its disks, but not with a hundred real links, hosts and etcd groups. So:
+One machine can show that [popular content](popular-content.md) spares its disks, but not with a hundred real links, hosts and etcd groups. So:
 
 3. Do 256 machines now deliver 54 Gb/s with no failed transfer? Do the promises hold there when 2% of the servers are destroyed, an etcd member loses its power and a zone is cut off, all under that load?
 4. If they do, what breaks on 1,000 at 250 Gb/s, and how fast is migration alone?
@@ -190,3 +190,52 @@ The four pulls went to two machines whose hosts took over half of their time, an
 Keepers carried 18% of the missed bytes, down from 45. Reads of repositories' records fell from 27 to 10 for each pull, but that work is [only put off](starts-and-new-tokens.md).
 
 All three of these visits gave each pulling machine 1.8 times its load on the 72. So none of them is the 72 made larger, which is what the second question asks for. One more visit keeps every proportion: 260 machines, 134 servers and 43.5 Gb/s.
+
+## 260 machines, in the proportions of the 72
+
+The same build had 98 gateways, 19 of them fronts; 15 workers; seven etcd groups; 94 disks; and 84 pulling machines.
+
+| 43.5 Gb/s | On time | Delivered, Gb/s | Pushes on time | Given up | Migration, % |
+|---|---|---|---|---|---|
+| nginx | 99.0, by the worse | 43.5 | | None | |
+| The whole job | 80.7 / 74.7 | 43.5 | 25 | None | 22.9 |
+
+**No transfer failed, which was the condition for the last visit.** It was met narrowly, and on the third try of this build and the one before: the longest push took 9.93 s of its 10.
+**The target of scaling is missed.** The distance from nginx was 24 points, where it was 3 to 10 on 37 servers. Of 1,178 late pulls, 421 lost most in waiting for disks, keepers or another request's fetch, 363 for etcd and tokens, 253 in sending, and 123 at the legacy hub or in file checks.
+The etcd machines were 46% busy, and their hosts took another 13%. A short pull's reads of metadata took 8 ms at the median and 83 at p99, of an allowance of about 100.
+
+## 500 machines
+
+**A thousand machines were asked for and refused; 500 was the most that was lent.** So this visit offered 125 Gb/s, the same load for each machine as 250 on 1,000.
+There were 240 gateways, 48 of them fronts; 35 workers; 16 etcd groups; 227 disks; and 112 pulling machines. The hosts took 14 to 21% of the gateways' time. The rows are in their order, each ran once, and no answer was wrong.
+
+| Build | Run | On time | nginx | Delivered, Gb/s | Pushes on time | Given up: pulls; pushes | Migration, % |
+|---|---|---|---|---|---|---|---|
+| `d2dc79ac` | 125 Gb/s | 37.2 / 32.7 | 83.6 | 99 | 0 | **4,096 of 16,163; 761 of 866** | 2.3 |
+| | 50 | 61.8 / 54.3 | 92.6 | 49.9 | 23 | **1; 2** | 22.0 |
+| | 85, with half of all pulls for one file, and one chunk in every file | 64.2 / 62.7 | 95.0 | 85.0 | 17 | 0; **2** | 20.4 |
+| | 50, with 2% of the servers killed, and clients that retry | 61.1 / 56.6 | | 50.0 | 25 | None | 21.4 |
+| With [shared reads of the orders](bugs/slow_orders_are_read_by_all.md), on a new store | 125, with the first row's seed | 25.3 / 24.5 | 83.2 | 118 | 0 | **800; 391** | 8.3 |
+
+nginx gave up 8 and 14 pulls at 125 Gb/s. **No load that was tried came within two points of it.** The second build also has the day's other fixes, to rights, to disks and to pulls of migrating files.
+
+**What broke is the first etcd group.** It holds migration's orders, and a request with a legacy token reads those, from a copy that lasts under a second. In both runs at 125 Gb/s, two of its members were busy or stolen from for over nine tenths of the time.
+Of the failed pulls, 93% and 97% were of private repositories. The fix cut the failures, and the share on time fell, probably because the pulls and pushes that had failed early now took their share of the machines.
+Some failures read "resolve gave no x-repo-commit", after 7 s. That is when a gateway redirects a waiting client to itself, which the real library follows and the load generator does not. They count as failed, though some would have ended within 10 s.
+The report keeps 200 failures of a run, so these were traced by kind and not one by one.
+
+Popular content did not swamp the disks: with half of all pulls for one file, the disks gave 0.25 bytes for each byte served, and no pull failed. A restart of all 275 nodes took under 15 s, and making the store 26.
+
+Reads of repositories' records were still the largest kind, at 270,000 to 410,000 a run. The hub listed five estates, which makes each token dearer than one estate would.
+
+**Migration alone** took 111 s for 167 GB on 275 nodes, or 12 Gb/s, with 36 in its best three seconds. The target is 400. It moved in bursts, and we did not trace that. The 35 workers alone had migrated 84 GB in 48 s, which is quicker.
+With the shared reads, on the new store, it took 68 s, or 20 Gb/s. It reached 59 at best, and its last 25 s moved almost nothing.
+
+### What to do next
+
+1. Take the first group out of a request's path. It needs only to know whether `verify` has released the hub, which could be told to nodes with their heartbeats. Until then, give that group larger machines.
+2. Let holders pass a pack on as it comes, so that a gateway sends it once.
+3. Examine a token without reading its owners' repositories.
+4. Have the load generator follow the redirect to itself.
+
+These four visits cost 123, 72, 57 and 429 core-hours. Starting 500 machines and copying the programs took six and a half minutes.

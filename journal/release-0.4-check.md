@@ -4,7 +4,7 @@ The tester was a model that had written none of the product's code. All builds w
 The machine's 32 cores had a load of 20 to 450 from other work. Every seed was new, and every run is here. Earlier ones are in [the list of fault runs](fault-runs.md).
 
 The recorder ran 96 acts, with 1,428,502 requests and 1,130 faults. Of those acts, 43 passed, 48 failed as known, and 5 failed otherwise.
-**None of them lost a file or gave a wrong answer.** The last build was `9e803899`, which has one change to the product since `08241d79`.
+**None of them lost a file or gave a wrong answer.** The last build was `1fe70365`, which has one change to the product since `08241d79`.
 
 ## The recorder
 
@@ -19,15 +19,15 @@ Each number below is an act's seed. An asterisk marks an act that began on `0ec9
 | `39c9a151` | Ceph |  | `upgrade`\* 434597579, `mixed`\* 74587154, `regroups`\* 540014628 |  |
 | `39c9a151` | Embedded | `cells` 494464629, `clones` 110642435, `full` 737894952, `markers` 702242280 | `mixed`\* 330899933, `upgrade`\* 70010526 | `load` 20162782 |
 | `39c9a151` | Own disks | `impostors` 383570979, `mistakes` 223720920, `losses` 499166132, `crowds` 1667312, `restores` 173651483, `absentees` 260265798, `keepers` 692372478 | `power` 419594211, `damage` 956852065, `newcomers` 952519938, `resumes` 33984447, `rights` 851910072, `cuts` 465494075, `regroups` 506026898 | `keepers` 329277971 |
-| `18791a62` | Own disks | `keepers` 456716090, `impostors` 932651919, `zones` 247858867, `restores` 408519470, `mistakes` 214958567, `locks` 905913602, `zones` 635488928, `losses` 47218337 | `load` 143241282, `power` 36792139 |  |
-| `18791a62` | Embedded | `refusals` 66900369 | `power` 221743668, `load` 441547862 |  |
-| `18791a62` | Ceph |  | `power` 978640595 |  |
+| `d2dc79ac` | Own disks | `keepers` 456716090, `impostors` 932651919, `zones` 247858867, `restores` 408519470, `mistakes` 214958567, `locks` 905913602, `zones` 635488928, `losses` 47218337 | `load` 143241282, `power` 36792139 |  |
+| `d2dc79ac` | Embedded | `refusals` 66900369 | `power` 221743668, `load` 441547862 |  |
+| `d2dc79ac` | Ceph |  | `power` 978640595 |  |
 | `08241d79` | Own disks |  | `load` 73096542, `teams` 404507657, `power` 42924112 | `keepers` 860672859 |
 | `08241d79` | Embedded |  | `load` 157751317, `power` 248714427, `pushes` 270605577 |  |
 | `08241d79` | Ceph |  | `mixed`\* 65556958, `load` 643487819 |  |
-| `9e803899` | Embedded |  | `pushes` 333012512 |  |
-| `9e803899` | Own disks |  | `pushes` 54579469 |  |
-| `9e803899` | Ceph |  | `mixed`\* 488692409 |  |
+| `1fe70365` | Embedded |  | `pushes` 333012512 |  |
+| `1fe70365` | Own disks |  | `pushes` 54579469 |  |
+| `1fe70365` | Ceph |  | `mixed`\* 488692409 |  |
 
 ### The runs that failed
 
@@ -40,7 +40,7 @@ Each number below is an act's seed. An asterisk marks an act that began on `0ec9
 | `08241d79` | `keepers` | 860672859 | Only 7 MB came through keepers in its first part, where it asks for 20. Every pull was right. | It did too little. Its limit is unchanged, and it was not run again. |
 
 One more run of `keepers`, with the seed 5, was cut short on purpose to read the gateways' metrics.
-Three on `18791a62` were stopped in their first minutes to relieve the machine, and were not judged: `losses` 518906223, and embedded `power` 703440687 and `load` 904585514.
+Three on `d2dc79ac` were stopped in their first minutes to relieve the machine, and were not judged: `losses` 518906223, and embedded `power` 703440687 and `load` 904585514.
 
 ### What the recorder gained
 
@@ -104,7 +104,7 @@ Two known delays had no test, and now have scripts that are expected to fail. Ne
 | The test of an unnoticed seal hides it from the new question about a disk's load (`69591fdf`). | As strict. Otherwise it would no longer reach the refusal. |
 | A visit's later runs do not wait for the last one's new tokens (`d2dc79ac`). | No easier: that work now goes on beside the run. |
 | The test of a group at its quota has every member sync before it kills two (`08241d79`). | **Easier.** It now waits out the seconds in which it had met [a real fault of etcd](bugs/refused_write_returns_after_a_disarm.md), as the guide now tells operators to. That fault is open. `refused_write_returns_after_a_disarm` shows it on one bare member, and failed as expected in six runs of six. |
-| A node makes one read of migration's orders at a time (`9e803899`). | An answer is no older at its call's start than before. After a slow read it can be older at the call's end. |
+| A node makes one read of migration's orders at a time (`1fe70365`). | An answer is no older at its call's start than before. After a slow read it can be older at the call's end. |
 
 New tests that draw seeds or use real sockets ran again and again on the loaded machine.
 
@@ -117,3 +117,10 @@ New tests that draw seeds or use real sockets ran again and again on the loaded 
 | The two of a store's slow creator | 33 | 0 |
 | Nine scenarios of late commits, untried tokens and known issues | 12 | 0 |
 | Pulls beside a stalled import; all tests of the logs' places | 7; 3 | 0 |
+
+## The test suite
+
+| Commit | Result |
+|---|---|
+| `24a0f3ac` | 2,970 of 2,971 passed, on a machine with a load of up to 190. The failure is the fault of etcd 3.4 after an alarm is cleared, which stays open. Its test now waits that moment out, so it is easier than it was. |
+| `08241d79` | Stopped after 160 tests, none of which had failed, to test a later commit. |

@@ -53,7 +53,7 @@ So **no difference in this table is the laboratory's.** Figures that were publis
 
 ## Beside the baseline
 
-`ffbc4bd` and `f1f302a2` ran in turn, both under the laboratory of the latter. That is the code of `7b85ccd5` with `bench --nginx` added.
+`ffbc4bd` and `7b85ccd5` ran in turn, both under the laboratory of the latter, with `bench --nginx` added.
 
 | Setup, Gb/s | Seed | Build | Pulls on time, % | Pushes | Given up | Migration, % | Gb/s a core | Cores: nodes; etcd; storage | Stolen, s |
 |---|---|---|---|---|---|---|---|---|---|

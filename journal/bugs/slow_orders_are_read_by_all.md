@@ -10,4 +10,6 @@ If it took longer than that time, its answer was too old when it came, and each 
 
 **Fix.** An answer is judged by its age when the caller asked, and callers for whom it is too old share the next read. A node has one such read under way, unless one has just failed.
 
+On the same machines the reads fell to 5,300, and failed pulls from 4,096 to 800, in one run each. **That group still had no time to spare,** so this removed what made the overload worse, and not the overload.
+
 **Tests.** `slow_reads_are_shared_and_nobody_waits_for_more_than_two` and `callers_do_not_fail_one_after_another`.
