@@ -71,6 +71,15 @@ impl OpenVolumes {
 #[tessera_runtime::boxed]
 impl Volumes {
     pub(crate) async fn volume_for_writing(&self) -> Result<VolumeId> {
+        loop {
+            if let Some(volume) = self.volume_on_some_triple().await? {
+                return Ok(volume);
+            }
+        }
+    }
+
+    /// `None` if one of the chosen disks turns out to be leaving. It is then not chosen again.
+    async fn volume_on_some_triple(&self) -> Result<Option<VolumeId>> {
         let candidates = match self.choose_among(&self.records.disks().await?) {
             Ok(candidates) => candidates,
             Err(_) => {
@@ -80,18 +89,18 @@ impl Volumes {
         };
         let triple = self.least_busy(candidates).await;
         if let Some(volume) = self.open.known(triple) {
-            return Ok(volume);
+            return Ok(Some(volume));
         }
         let _alone = self.open.lookups.take(triple).await;
         if let Some(volume) = self.open.known(triple) {
-            return Ok(volume);
+            return Ok(Some(volume));
         }
         let volume = self.find_or_open(triple).await?;
-        self.open.known.lock().insert(triple, volume);
+        self.open.known.lock().extend(volume.map(|volume| (triple, volume)));
         Ok(volume)
     }
 
-    async fn find_or_open(&self, triple: Triple) -> Result<VolumeId> {
+    async fn find_or_open(&self, triple: Triple) -> Result<Option<VolumeId>> {
         let (metadata, epoch) = (&self.records.metadata, self.settings.epoch);
         metadata.require_format(FormatLevel::FIVE).await.map_err(unavailable)?;
         let bytes = triple.map(|disk| disk.0.to_be_bytes()).concat();
@@ -102,7 +111,11 @@ impl Volumes {
                 && let Some(found) = VolumeRecord::read(metadata, id).await.map_err(unavailable)?
                 && !found.value.is_sealed
             {
-                return Ok(self.records.remember(found.value).await?.record.id);
+                return Ok(Some(self.records.remember(found.value).await?.record.id));
+            }
+            // An idle node's table can be of any age, and a disk that was drained since may be gone.
+            if !self.records.are_active_now(triple).await? {
+                return Ok(None);
             }
             // With both records in one partition, the loser of a race leaves no volume behind.
             let is_beside = |it: &VolumeRecord| {
@@ -116,7 +129,7 @@ impl Volumes {
             transaction.require(&VolumeRecord::key(metadata, new.id), None);
             transaction.put(&VolumeRecord::key(metadata, new.id), &new);
             if metadata.commit(transaction).await.map_err(unavailable)?.is_committed() {
-                return Ok(self.records.remember(new).await?.record.id);
+                return Ok(Some(self.records.remember(new).await?.record.id));
             }
         }
     }

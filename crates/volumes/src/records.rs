@@ -18,6 +18,7 @@ use tessera_runtime::KeyedMutex;
 use tokio::time::Instant;
 
 use crate::link::Link;
+use crate::triples::Triple;
 use crate::unavailable;
 
 /// How often a volume's record is read while one of its holders is down.
@@ -101,6 +102,14 @@ impl Records {
     /// Reads the table, unless that has just been done.
     pub(crate) async fn look_for_more_disks(&self) -> Result<()> {
         if self.is_table_due(URGENCY) { self.read_disks().await } else { Ok(()) }
+    }
+
+    /// Reads these disks' records again, and says whether none of them is leaving or has left.
+    pub(crate) async fn are_active_now(&self, triple: Triple) -> Result<bool> {
+        let read = async |id| self.metadata.get(&DiskRecord::key(id)).await;
+        let found = try_join_all(triple.map(read)).await.map_err(unavailable)?;
+        let leaving = found.into_iter().flatten().filter(|it| it.value.state != DiskState::Active);
+        Ok(Vec::from_iter(leaving.map(|it| self.adopt(it.value))).is_empty())
     }
 
     /// Whoever is told yes must read it.
