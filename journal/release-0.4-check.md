@@ -124,3 +124,4 @@ New tests that draw seeds or use real sockets ran again and again on the loaded 
 |---|---|
 | `24a0f3ac` | 2,970 of 2,971 passed, on a machine with a load of up to 190. The failure is the fault of etcd 3.4 after an alarm is cleared, which stays open. Its test now waits that moment out, so it is easier than it was. |
 | `08241d79` | Stopped after 160 tests, none of which had failed, to test a later commit. |
+| `a9608473` | 3,009 of 3,010 passed. One hung, because [a volume was opened on a drained disk](bugs/volume_opened_on_a_drained_disk.md). Only a part of the suite ran after that fix. |

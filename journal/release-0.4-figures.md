@@ -77,6 +77,11 @@ So **no difference in this table is the laboratory's.** Figures that were publis
 - The workload and the deadline are the same, but the work is not. The baseline cannot shrink `--legacy-check-size`, so both ran unscaled. It offers Xet to every Xet client, where 0.4 sends a tenth of all pulls as whole files. It lacks the checks that later fixes added.
 - On Ceph the baseline hardly migrated, so its figures for each core are not comparable. Nor are the 48 Gb/s of [its own benchmark](baseline.md), which had no users or tokens.
 
+## Own disks at 20 Gb/s, before and after the last changes
+
+`a869d76b` and `e385e321` ran in turn, the older first, with three seeds. The older had 89.1, 88.3 and 99.5% of pulls on time, and the newer 88.0, 86.8 and 86.3. They gave up two and five whole-file pushes.
+So both can be late at this load, but **the newer was worse in every pair, and a regression is not ruled out.** It is not traced.
+
 ## The build
 
 These are single runs of `cargo build --release`, with the crates already downloaded. The rebuild adds a function to `store`, and builds only `tessera`.

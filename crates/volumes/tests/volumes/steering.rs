@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
-use tessera_disk::{Connector, DiskRecord, VolumeRecord};
+use tessera_disk::{Connector, DiskRecord, DiskState, VolumeRecord};
 use tessera_objects::{Bucket, Result};
 use tessera_volumes::Volumes;
 use tokio::time::Instant;
@@ -74,4 +74,21 @@ async fn no_pack_is_sent_to_a_volume_that_a_holder_knows_to_be_sealed() {
     cluster.connect(&disks[0]).follow(volume).await.unwrap();
     put(&node, 1).await.unwrap();
     assert_eq!(cluster.volumes().await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_volume_is_opened_on_a_disk_that_was_drained_since_the_table_was_read() {
+    let cluster = Cluster::start(4).await;
+    let node = cluster.node();
+    node.warm_up().await.unwrap();
+    let mut drained = DiskRecord::all(&cluster.metadata).await.unwrap().remove(0);
+    drained.state = DiskState::Draining;
+    let key = DiskRecord::key(drained.id);
+    let version = cluster.metadata.get(&key).await.unwrap().map(|it| it.version);
+    assert!(cluster.metadata.put_if(&key, version, &drained).await.unwrap().is_committed());
+    for number in 0..40 {
+        put(&node, number).await.unwrap();
+    }
+    let volumes = cluster.volumes().await;
+    assert!(volumes.iter().all(|it| it.held_since(drained.id).is_none()), "{volumes:?}");
 }

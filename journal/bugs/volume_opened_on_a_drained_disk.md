@@ -1,0 +1,12 @@
+# A volume was opened on a disk that had been drained
+
+**Found by.** The test suite, by chance, on `a9608473`. Its other 3,009 tests passed.
+
+**How it showed.** `every_machine_is_exchanged_by_a_drain_a_loss_or_an_empty_disk_while_files_are_pushed` hung in `disks replace`. A volume's repair waited for a disk that had been drained and switched off. No file was lost, and `disks give-up` is the way out.
+
+**Cause.** A node reads the table of disks in the background, and only when it writes. So it chose three disks from a table that was older than the drain, and opened a volume on them.
+When a second of the three was lost, one holder was left, and repair needs the listings of two. We saw that state, and infer the order of events from the node's log.
+
+**Fix.** Before it opens a volume, a node reads those three disks' records again, and chooses anew if one is leaving. A node that stalls between that read and its commit for a whole drain can still do it.
+
+**Test.** `no_volume_is_opened_on_a_disk_that_was_drained_since_the_table_was_read`.
