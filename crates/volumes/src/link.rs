@@ -86,6 +86,10 @@ impl Link {
         self.state.lock().record.clone()
     }
 
+    pub(crate) fn record_age(&self) -> Duration {
+        self.state.lock().record_read_at.elapsed()
+    }
+
     pub(crate) fn adopt(&self, record: DiskRecord) {
         let mut state = self.state.lock();
         (state.record, state.record_read_at) = (record.into(), Instant::now());

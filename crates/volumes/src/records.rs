@@ -25,6 +25,8 @@ use crate::unavailable;
 const VOLUME_INTERVAL: Duration = Duration::from_secs(10);
 /// A node that writes reads the table of disks this often, at most.
 const TABLE_INTERVAL: Duration = Duration::from_secs(5);
+/// No disk is drained and taken away in this time.
+const FRESH_FOR: Duration = Duration::from_millis(250);
 /// A longer table is read more seldom, so that the records read in a second do not grow with it.
 const DISKS_PER_INTERVAL: usize = 50;
 /// While too few disks are usable, or some are joining, it is read so many times as often.
@@ -104,10 +106,15 @@ impl Records {
         if self.is_table_due(URGENCY) { self.read_disks().await } else { Ok(()) }
     }
 
-    /// Reads these disks' records again, and says whether none of them is leaving or has left.
+    /// Whether none of these disks is leaving or has left. Their records are read again unless that has just been done.
     pub(crate) async fn are_active_now(&self, triple: Triple) -> Result<bool> {
         let read = async |id| self.metadata.get(&DiskRecord::key(id)).await;
-        let found = try_join_all(triple.map(read)).await.map_err(unavailable)?;
+        let is_fresh =
+            |it: &Arc<Link>| it.record_age() < FRESH_FOR && it.record().state == DiskState::Active;
+        let doubted =
+            triple.into_iter().filter(|id| !self.disks.read().get(id).is_some_and(is_fresh));
+        let doubted = Vec::from_iter(doubted);
+        let found = try_join_all(doubted.into_iter().map(read)).await.map_err(unavailable)?;
         let leaving = found.into_iter().flatten().filter(|it| it.value.state != DiskState::Active);
         Ok(Vec::from_iter(leaving.map(|it| self.adopt(it.value))).is_empty())
     }

@@ -86,6 +86,7 @@ async fn no_volume_is_opened_on_a_disk_that_was_drained_since_the_table_was_read
     let key = DiskRecord::key(drained.id);
     let version = cluster.metadata.get(&key).await.unwrap().map(|it| it.version);
     assert!(cluster.metadata.put_if(&key, version, &drained).await.unwrap().is_committed());
+    tokio::time::sleep(Duration::from_secs(1)).await;
     for number in 0..40 {
         put(&node, number).await.unwrap();
     }
