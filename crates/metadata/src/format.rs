@@ -68,12 +68,16 @@ impl FormatLevel {
     /// - the mark of a switched repository that awaits the trials of tokens, and the jobs that make those
     pub const FIVE: Self = Self(5);
 
+    /// It adds:
+    /// - stricter rules for prunes, squashes, repairs and verdicts, which an older node would not keep
+    pub const SIX: Self = Self(6);
+
     /// The level of the oldest release that this one can run beside. Below it, a store is only opened,
     /// backed up, restored or raised.
     pub const OLDEST_SERVED: Self = Self::FOUR;
 
     /// The highest level that this release knows.
-    pub const NEWEST: Self = Self::FIVE;
+    pub const NEWEST: Self = Self::SIX;
 
     /// Fails if this release does not know the level.
     pub(crate) fn known(self) -> Result<Self> {
