@@ -34,7 +34,7 @@ impl Mark {
 struct Batch(Vec<Mark>);
 
 impl Record for Batch {
-    const TABLE: &'static str = tessera_metadata::table!("s3-marks", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("s3-marks", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 
@@ -43,7 +43,7 @@ impl Record for Batch {
 struct Marked;
 
 impl Record for Marked {
-    const TABLE: &'static str = tessera_metadata::table!("s3-marked", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("s3-marked", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 
@@ -52,7 +52,7 @@ impl Record for Marked {
 struct Named(Option<Timestamp>);
 
 impl Record for Named {
-    const TABLE: &'static str = tessera_metadata::table!("s3-named", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("s3-named", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 

@@ -37,7 +37,7 @@ pub enum Stage {
 }
 
 impl Record for Stage {
-    const TABLE: &'static str = tessera_metadata::table!("s3-stage", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("s3-stage", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 
@@ -49,7 +49,7 @@ pub(crate) struct Indexed {
 }
 
 impl Record for Indexed {
-    const TABLE: &'static str = tessera_metadata::table!("s3-prefix", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("s3-prefix", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 

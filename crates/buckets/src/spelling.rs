@@ -12,7 +12,7 @@ use crate::{Bucket, Error, Layout, ListingBounds, Portion, Result, Stage, hold};
 struct DropsLeadingSlashes(bool);
 
 impl Record for DropsLeadingSlashes {
-    const TABLE: &'static str = tessera_metadata::table!("s3-spelling", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("s3-spelling", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 

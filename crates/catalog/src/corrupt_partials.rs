@@ -13,7 +13,7 @@ use tessera_store::FileId;
 pub struct CorruptPartial;
 
 impl Record for CorruptPartial {
-    const TABLE: &'static str = tessera_metadata::table!("spoiled", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("spoiled", WithRepository(Moved));
 }
 
 impl CorruptPartial {

@@ -99,7 +99,7 @@ impl FromStr for HistoryCursor {
 }
 
 impl Record for Commit {
-    const TABLE: &'static str = tessera_metadata::table!("commit", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("commit", WithRepository(Rebuilt));
 }
 
 impl Commit {

@@ -19,7 +19,7 @@ use crate::{BlobId, CommitId, Head, RefName};
 pub struct ImportedRef(pub RefName, pub Head, pub u64, pub u64);
 
 impl Record for ImportedRef {
-    const TABLE: &'static str = tessera_metadata::table!("imported-ref", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("imported-ref", WithRepository(Moved));
 }
 
 impl ImportedRef {
@@ -38,7 +38,7 @@ pub struct RefsWritten {
 }
 
 impl Record for RefsWritten {
-    const TABLE: &'static str = tessera_metadata::table!("refs-written", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("refs-written", WithRepository(Moved));
 }
 
 /// Marks a legacy commit that the switch missed, and that a gateway then made again here.
@@ -46,7 +46,7 @@ impl Record for RefsWritten {
 pub struct AppliedAnew;
 
 impl Record for AppliedAnew {
-    const TABLE: &'static str = tessera_metadata::table!("applied-anew", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("applied-anew", WithRepository(Moved));
 }
 
 impl AppliedAnew {
@@ -66,7 +66,7 @@ pub enum LateCommit {
 }
 
 impl Record for LateCommit {
-    const TABLE: &'static str = tessera_metadata::table!("late-commit", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("late-commit", WithRepository(Moved));
     const REPEATABLE: bool = true;
 }
 
@@ -82,7 +82,7 @@ impl LateCommit {
 pub struct ForwardedCommit;
 
 impl Record for ForwardedCommit {
-    const TABLE: &'static str = tessera_metadata::table!("forwarded-commit", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("forwarded-commit", WithRepository(Moved));
 }
 
 impl ForwardedCommit {
@@ -111,7 +111,7 @@ pub struct Place {
 }
 
 impl Record for BranchQueue {
-    const TABLE: &'static str = tessera_metadata::table!("branch-queue", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("branch-queue", WithRepository(Left));
     const REPEATABLE: bool = true;
 }
 
@@ -145,7 +145,7 @@ pub struct ExpectedReturn {
 }
 
 impl Record for ExpectedReturn {
-    const TABLE: &'static str = tessera_metadata::table!("expected-return", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("expected-return", WithRepository(Moved));
 }
 
 /// Marks a large file that the legacy hub could not give, and that the operator has given up.
@@ -153,7 +153,7 @@ impl Record for ExpectedReturn {
 pub struct MissingFile(pub Sha256);
 
 impl Record for MissingFile {
-    const TABLE: &'static str = tessera_metadata::table!("missing-file", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("missing-file", WithRepository(Moved));
     const REPEATABLE: bool = true;
 }
 
@@ -180,7 +180,7 @@ pub struct Acknowledged {
 }
 
 impl Record for Acknowledged {
-    const TABLE: &'static str = tessera_metadata::table!("acknowledged", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("acknowledged", WithRepository(Moved));
 }
 
 /// A legacy commit that a gateway has served to a client who named it by its id.
@@ -188,7 +188,7 @@ impl Record for Acknowledged {
 pub struct PinnedCommit(pub CommitId);
 
 impl Record for PinnedCommit {
-    const TABLE: &'static str = tessera_metadata::table!("pinned-commit", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("pinned-commit", WithRepository(Moved));
     const REPEATABLE: bool = true;
 }
 
@@ -210,7 +210,7 @@ pub struct RefChange {
 }
 
 impl Record for RefChange {
-    const TABLE: &'static str = tessera_metadata::table!("ref-change", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("ref-change", WithRepository(Moved));
 }
 
 impl RefChange {
@@ -225,7 +225,7 @@ impl RefChange {
 pub struct DroppedCommit(pub RefName, pub CommitId);
 
 impl Record for DroppedCommit {
-    const TABLE: &'static str = tessera_metadata::table!("dropped-commit", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("dropped-commit", WithRepository(Moved));
 }
 
 /// A ref that was deleted before a restore, and that was thought to have been made again.
@@ -233,7 +233,7 @@ impl Record for DroppedCommit {
 pub struct RevivedRef(pub RefName);
 
 impl Record for RevivedRef {
-    const TABLE: &'static str = tessera_metadata::table!("revived-ref", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("revived-ref", WithRepository(Moved));
 }
 
 /// Where the legacy hub's refs stood when a file was purged, if that was before `migrate start`.
@@ -242,7 +242,7 @@ impl Record for RevivedRef {
 pub struct EarlyPurge(pub Option<Vec<CommitId>>);
 
 impl Record for EarlyPurge {
-    const TABLE: &'static str = tessera_metadata::table!("early-purge", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("early-purge", WithRepository(Moved));
 }
 
 impl EarlyPurge {
@@ -284,7 +284,7 @@ pub enum ReadProgress {
 }
 
 impl Record for ReadBack {
-    const TABLE: &'static str = tessera_metadata::table!("read-back", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("read-back", WithRepository(Left));
     const REPEATABLE: bool = true;
 }
 
@@ -300,7 +300,7 @@ impl ReadBack {
 pub struct CarriedChange(pub RefChange);
 
 impl Record for CarriedChange {
-    const TABLE: &'static str = tessera_metadata::table!("carried-change", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("carried-change", WithRepository(Left));
 }
 
 /// A branch that the legacy hub must list before the switch, to show that its list is not stale.
@@ -312,5 +312,5 @@ pub struct PlannedMarker(
 );
 
 impl Record for PlannedMarker {
-    const TABLE: &'static str = tessera_metadata::table!("planned-marker", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("planned-marker", WithRepository(Left));
 }

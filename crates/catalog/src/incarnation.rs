@@ -1,28 +1,14 @@
 //! An incarnation's records as a whole: naming them, copying them and clearing them.
 
-use std::pin::pin;
-
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Metadata, Record, Transaction};
-use tessera_store::{
-    Claimed, CommitPriority, Prunes, RepositoryId, RepositoryOwner, Retired, Returned,
-    UploadedAgain,
-};
+use tessera_metadata::{Fate, Key, Metadata, Record, Stretch, Transaction};
+use tessera_store::{RepositoryId, RepositoryOwner, Retired};
 
-use crate::listed_paths::ListedPaths;
-use crate::listed_refs::ListedRefs;
-use crate::outdated::DeletedHead;
-use crate::paths::{IndexedFromStart, LastAdded, LastForwarded};
-use crate::pushed::Pushed;
-use crate::squash::{MayHaveDropped, Squashed};
+use crate::paths::LastAdded;
 use crate::tree::{Node, is_half_full};
 use crate::{
-    Acknowledged, AppliedAnew, BranchQueue, CarriedChange, Catalog, Commit, Conventions,
-    CorruptPartial, DroppedCommit, EarlyPurge, ExpectedReturn, FewestDigits, FileAdded,
-    ForwardedCommit, ImportedRef, LateCommit, MissingFile, Pending, PinnedCommit, PlannedMarker,
-    PointerLength, ProbablyDeleted, ReadBack, Ref, RefChange, RefName, RefsWritten, RepositoryName,
-    RepositoryRecord, Result, RevivedRef, StandingRule, TagMessage, TagObject,
+    Catalog, Commit, Pending, RefName, RepositoryName, RepositoryRecord, Result, StandingRule,
 };
 
 /// Maps an incarnation's id back to its name, which never changes.
@@ -30,22 +16,11 @@ use crate::{
 pub(crate) struct Incarnation(pub(crate) RepositoryName);
 
 impl Record for Incarnation {
-    const TABLE: &'static str = tessera_metadata::table!("incarnation", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("incarnation", WithRepository(Unmanaged));
 }
 
-/// Declares tables that a store may hold, and that are only ever cleared.
-macro_rules! unused_tables {
-    ($($record:ident = $table:literal),*) => {$(
-        #[derive(Serialize, Deserialize)]
-        struct $record;
-
-        impl Record for $record {
-            const TABLE: &'static str = $table;
-        }
-    )*};
-}
-
-unused_tables!(SentCommit = "sent-commit", CommitUnderWay = "commit-under-way");
+/// Tables that a store may hold, and that are only ever cleared.
+const UNUSED_TABLES: [&str; 3] = ["sent-commit", "commit-under-way", "last-forwarded"];
 
 #[tessera_runtime::boxed]
 impl Catalog {
@@ -79,14 +54,7 @@ impl Catalog {
         to: RepositoryId,
         commits: &[Key<Commit>],
     ) -> Result<()> {
-        self.copy_table::<Conventions>(from, to, |_| true).await?;
-        self.copy_table::<FewestDigits>(from, to, |_| true).await?;
-        self.copy_table::<PointerLength>(from, to, |_| true).await?;
-        self.copy_table::<IndexedFromStart>(from, to, |_| true).await?;
-        self.copy_table::<LastAdded>(from, to, |_| true).await?;
-        self.copy_table::<DeletedHead>(from, to, |_| true).await?;
-        self.copy_table::<Squashed>(from, to, |_| true).await?;
-        self.copy_table::<MayHaveDropped>(from, to, |_| true).await?;
+        self.copy_tables(Fate::Copied, &Transaction::new(to.partition()), from, to).await?;
         self.copy_git_records(from, to).await?;
         self.copy_table::<Node>(from, to, |_| true).await?;
         self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
@@ -103,7 +71,8 @@ impl Catalog {
 
     /// Gives `to` what a rename keeps and a duplicate does not.
     pub async fn copy_remainder(&self, from: RepositoryId, to: RepositoryId) -> Result<()> {
-        self.copy_migration_records(&Transaction::new(to.partition()), from, to).await?;
+        // These come first, or the standing rule would at once take the files that have just come back.
+        self.copy_tables(Fate::Moved, &Transaction::new(to.partition()), from, to).await?;
         if let (Some(rule), None) = (self.standing_rule(from).await?, self.standing_rule(to).await?)
         {
             let mut transaction = Transaction::new(to.partition());
@@ -112,69 +81,22 @@ impl Catalog {
             transaction.put(&to.key(), &StandingRule(Some(rule)));
             self.commit_while_alive(to, transaction).await?;
         }
-        // Without these, that rule would at once take the files that have just come back.
-        self.copy_table::<Returned>(from, to, |_| true).await?;
-        self.copy_table::<UploadedAgain>(from, to, |_| true).await?;
-        self.copy_table::<CorruptPartial>(from, to, |_| true).await?;
-        self.copy_table::<ListedPaths>(from, to, |_| true).await?;
-        self.copy_table::<ListedRefs>(from, to, |_| true).await?;
-        self.copy_table::<MissingFile>(from, to, |_| true).await?;
         let refs = self.versioned_refs(from).await?.into_iter().map(|(name, head, _)| (name, head));
         let others = refs.filter(|(name, _)| matches!(name, RefName::Other(_)));
         self.seed_refs(to, &Vec::from_iter(others)).await
     }
 
-    /// Removes the refs, commits and trees of a deleted incarnation.
+    /// Removes the records of a deleted incarnation.
     ///
     /// # Panics
     /// If the incarnation has not been retired.
     pub async fn clear(&self, id: RepositoryId) -> Result<()> {
         assert!(self.metadata.get(&id.key::<Retired>()).await?.is_some(), "{id} is not deleted");
         self.keys(id).clear().await?;
-        self.metadata.delete_all(id.key::<Ref>()).await?;
-        self.metadata.delete_all(id.key::<ImportedRef>()).await?;
-        self.metadata.delete_all(id.key::<RefsWritten>()).await?;
-        self.metadata.delete_all(id.key::<ProbablyDeleted>()).await?;
-        self.metadata.delete_all(id.key::<AppliedAnew>()).await?;
-        self.metadata.delete_all(id.key::<LateCommit>()).await?;
-        self.metadata.delete_all(id.key::<ReadBack>()).await?;
-        self.metadata.delete_all(id.key::<Conventions>()).await?;
-        self.metadata.delete_all(id.key::<FewestDigits>()).await?;
-        self.metadata.delete_all(id.key::<TagMessage>()).await?;
-        self.metadata.delete_all(id.key::<TagObject>()).await?;
-        self.metadata.delete_all(id.key::<PointerLength>()).await?;
-        self.metadata.delete_all(id.key::<CorruptPartial>()).await?;
-        self.metadata.delete_all(id.key::<Acknowledged>()).await?;
-        self.metadata.delete_all(id.key::<ForwardedCommit>()).await?;
-        self.metadata.delete_all(id.key::<PinnedCommit>()).await?;
-        self.metadata.delete_all(id.key::<DroppedCommit>()).await?;
-        self.metadata.delete_all(id.key::<RevivedRef>()).await?;
-        self.metadata.delete_all(id.key::<SentCommit>()).await?;
-        self.metadata.delete_all(id.key::<CommitUnderWay>()).await?;
-        self.metadata.delete_all(id.key::<BranchQueue>()).await?;
-        self.metadata.delete_all(id.key::<RefChange>()).await?;
-        self.metadata.delete_all(id.key::<CarriedChange>()).await?;
-        self.metadata.delete_all(id.key::<PlannedMarker>()).await?;
-        self.metadata.delete_all(id.key::<EarlyPurge>()).await?;
-        self.metadata.delete_all(id.key::<MissingFile>()).await?;
-        self.metadata.delete_all(id.key::<ExpectedReturn>()).await?;
-        self.metadata.delete_all(id.key::<FileAdded>()).await?;
-        self.metadata.delete_all(id.key::<IndexedFromStart>()).await?;
-        self.metadata.delete_all(id.key::<ListedPaths>()).await?;
-        self.metadata.delete_all(id.key::<ListedRefs>()).await?;
-        self.metadata.delete_all(id.key::<LastAdded>()).await?;
-        self.metadata.delete_all(id.key::<LastForwarded>()).await?;
-        self.metadata.delete_all(id.key::<CommitPriority>()).await?;
-        self.metadata.delete_all(id.key::<Claimed>()).await?;
-        self.metadata.delete_all(id.key::<Pushed>()).await?;
-        self.metadata.delete_all(id.key::<DeletedHead>()).await?;
-        self.metadata.delete_all(id.key::<Squashed>()).await?;
-        self.metadata.delete_all(id.key::<MayHaveDropped>()).await?;
-        self.metadata.delete_all(id.key::<Prunes>()).await?;
-        self.metadata.delete_all(id.key::<StandingRule>()).await?;
-        self.metadata.delete_all(id.key::<Commit>()).await?;
-        self.metadata.delete_all(id.key::<Node>()).await?;
-        self.clear_git_records(id).await?;
+        let tables = [Fate::Left, Fate::Moved, Fate::Rebuilt, Fate::Copied].map(Fate::tables);
+        for table in tables.into_iter().flatten().chain(UNUSED_TABLES) {
+            self.metadata.clear_stretch(&stretch(table, id)).await?;
+        }
         Ok(self.metadata.delete_all(id.key::<Incarnation>()).await?)
     }
 
@@ -196,20 +118,37 @@ impl Catalog {
         to: RepositoryId,
         wanted: impl Fn(&Key<R>) -> bool,
     ) -> Result<()> {
-        let mut records = self.metadata.scan_all(from.key::<R>());
-        let mut copies = pin!(self.metadata.scan_all(to.key::<R>()).peekable());
+        let wanted = |rest: &[u8]| wanted(&from.key().with(rest));
+        self.copy_records(R::TABLE, conditions, (from, to), wanted).await
+    }
+
+    /// The same for all the tables that have this fate.
+    pub(crate) async fn copy_tables(
+        &self,
+        fate: Fate,
+        conditions: &Transaction,
+        from: RepositoryId,
+        to: RepositoryId,
+    ) -> Result<()> {
+        for table in fate.tables() {
+            self.copy_records(table, conditions, (from, to), |_| true).await?;
+        }
+        Ok(())
+    }
+
+    async fn copy_records(
+        &self,
+        table: &str,
+        conditions: &Transaction,
+        (from, to): (RepositoryId, RepositoryId),
+        wanted: impl Fn(&[u8]) -> bool,
+    ) -> Result<()> {
+        let stretches = (stretch(table, from), stretch(table, to));
+        let mut copies = self.metadata.copies(&stretches.0, &stretches.1);
         let mut batch = conditions.clone();
-        while let Some((key, record)) = records.try_next().await? {
-            let place = to.key().with(&key.suffix()[from.as_bytes().len()..]);
-            let is_passed =
-                |copy: &Result<(Key<R>, _), _>| !matches!(copy, Ok((it, _)) if *it > place);
-            let mut is_there = false;
-            while let Some((key, copy)) = copies.as_mut().next_if(is_passed).await.transpose()? {
-                let stored = |value| postcard::to_stdvec(value).expect("records serialize");
-                is_there = key == place && stored(&copy.value) == stored(&record.value);
-            }
-            if wanted(&key) && !is_there {
-                batch.put(&place, &record.value);
+        while let Some((rest, write)) = copies.try_next().await? {
+            if wanted(&rest) {
+                batch.include(&write);
             }
             if is_half_full(&batch) {
                 let full = std::mem::replace(&mut batch, conditions.clone());
@@ -218,6 +157,10 @@ impl Catalog {
         }
         self.commit_while_alive(to, batch).await
     }
+}
+
+fn stretch(table: &str, id: RepositoryId) -> Stretch {
+    Stretch::new(table, id.partition(), id.as_bytes())
 }
 
 /// Whether anyone may read an incarnation's files. The answer may be stale, so it decides no access.

@@ -83,7 +83,7 @@ impl ListedPaths {
 }
 
 impl Record for ListedPaths {
-    const TABLE: &'static str = tessera_metadata::table!("listed-paths", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("listed-paths", WithRepository(Moved));
     const REPEATABLE: bool = true;
 }
 

@@ -25,7 +25,7 @@ const HEADS_IN_A_RECORD: usize = 4000;
 pub(crate) struct ListedRefs(Vec<(Digest, CommitId)>);
 
 impl Record for ListedRefs {
-    const TABLE: &'static str = tessera_metadata::table!("listed-refs", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("listed-refs", WithRepository(Moved));
     const REPEATABLE: bool = true;
 }
 

@@ -60,7 +60,7 @@ pub(crate) struct DeletedHead {
 }
 
 impl Record for DeletedHead {
-    const TABLE: &'static str = tessera_metadata::table!("deleted-head", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("deleted-head", WithRepository(Copied));
     const REPEATABLE: bool = true;
 }
 

@@ -13,7 +13,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction};
-use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
 use crate::listed_refs::{by_digest, with_refs};
@@ -36,7 +35,7 @@ pub(crate) struct LastAdded {
 }
 
 impl Record for LastAdded {
-    const TABLE: &'static str = tessera_metadata::table!("added", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("added", WithRepository(Copied));
     const REPEATABLE: bool = true;
 }
 
@@ -46,15 +45,6 @@ impl LastAdded {
     }
 }
 
-/// Nothing reads or writes these, but a store may hold some. They are cleared with their repository.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct LastForwarded(Timestamp);
-
-impl Record for LastForwarded {
-    const TABLE: &'static str = tessera_metadata::table!("last-forwarded", WithRepository);
-    const REPEATABLE: bool = true;
-}
-
 /// A record that a repository's files have been indexed since its first commit, so a file that the index
 /// lacks was never committed. Repositories from version 0.1 do not have it, and it is not trusted in a store
 /// that they share, since a node of that version may have committed to any.
@@ -62,7 +52,7 @@ impl Record for LastForwarded {
 pub struct IndexedFromStart;
 
 impl Record for IndexedFromStart {
-    const TABLE: &'static str = tessera_metadata::table!("indexed", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("indexed", WithRepository(Copied));
     const REPEATABLE: bool = true;
 }
 

@@ -36,7 +36,7 @@ impl Pending {
 }
 
 impl Record for Pending {
-    const TABLE: &'static str = tessera_metadata::table!("pending", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("pending", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 

@@ -17,7 +17,7 @@ use crate::{BlobId, Catalog, File, Result};
 pub struct PointerLength(pub u64);
 
 impl Record for PointerLength {
-    const TABLE: &'static str = tessera_metadata::table!("pointer-length", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("pointer-length", WithRepository(Copied));
 }
 
 impl PointerLength {

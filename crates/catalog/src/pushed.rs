@@ -20,7 +20,7 @@ pub(crate) struct Pushed {
 }
 
 impl Record for Pushed {
-    const TABLE: &'static str = tessera_metadata::table!("pushed", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("pushed", WithRepository(Rebuilt));
     const REPEATABLE: bool = true;
 }
 

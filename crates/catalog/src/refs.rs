@@ -34,7 +34,7 @@ pub struct Head {
 pub struct Ref(pub Option<Head>);
 
 impl Record for Ref {
-    const TABLE: &'static str = tessera_metadata::table!("ref", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("ref", WithRepository(Rebuilt));
     const VISIBLE: bool = true;
 }
 

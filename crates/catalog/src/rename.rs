@@ -23,7 +23,7 @@ const POLL: Duration = Duration::from_millis(50);
 pub(crate) struct Inherited(pub(crate) RepositoryId);
 
 impl Record for Inherited {
-    const TABLE: &'static str = tessera_metadata::table!("renamed-from", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("renamed-from", WithRepository(Unmanaged));
 }
 
 impl Repository {

@@ -149,7 +149,7 @@ impl RepositoryRecord {
 pub struct ProbablyDeleted;
 
 impl Record for ProbablyDeleted {
-    const TABLE: &'static str = tessera_metadata::table!("probably-deleted", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("probably-deleted", WithRepository(Left));
 }
 
 /// A name's record as it was read. The record's fields can be used directly.

@@ -39,7 +39,7 @@ impl Retention {
 pub struct StandingRule(pub Option<Retention>);
 
 impl Record for StandingRule {
-    const TABLE: &'static str = tessera_metadata::table!("prune-rule", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("prune-rule", WithRepository(Rebuilt));
     const VISIBLE: bool = true;
 }
 

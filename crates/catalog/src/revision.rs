@@ -33,7 +33,7 @@ impl FewestDigits {
 }
 
 impl Record for FewestDigits {
-    const TABLE: &'static str = tessera_metadata::table!("fewest-digits", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("fewest-digits", WithRepository(Copied));
     const REPEATABLE: bool = true;
 }
 
@@ -47,7 +47,7 @@ pub struct Conventions {
 }
 
 impl Record for Conventions {
-    const TABLE: &'static str = tessera_metadata::table!("conventions", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("conventions", WithRepository(Copied));
 }
 
 impl Conventions {
@@ -67,7 +67,7 @@ pub struct TagObject {
 }
 
 impl Record for TagObject {
-    const TABLE: &'static str = tessera_metadata::table!("tag-object", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("tag-object", WithRepository(Rebuilt));
 }
 
 impl TagObject {

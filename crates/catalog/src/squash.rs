@@ -27,7 +27,7 @@ use crate::{
 pub(crate) struct Squashed;
 
 impl Record for Squashed {
-    const TABLE: &'static str = tessera_metadata::table!("squashed", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("squashed", WithRepository(Copied));
 }
 
 /// Written by a squash, and from then on rewritten whenever a ref is made or deleted. While its version
@@ -36,7 +36,8 @@ impl Record for Squashed {
 pub(crate) struct MayHaveDropped;
 
 impl Record for MayHaveDropped {
-    const TABLE: &'static str = tessera_metadata::table!("may-have-dropped", WithRepository);
+    const TABLE: &'static str =
+        tessera_metadata::table!("may-have-dropped", WithRepository(Copied));
 }
 
 /// Weighs a repository's dropped commits in the cache.

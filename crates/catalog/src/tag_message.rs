@@ -44,7 +44,7 @@ impl Event {
 }
 
 impl Record for TagMessage {
-    const TABLE: &'static str = tessera_metadata::table!("tag-message", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("tag-message", WithRepository(Rebuilt));
 }
 
 impl TagMessage {

@@ -6,16 +6,14 @@
 //! collector removes before it clears anything. So the name has not been used since, and the copy is whole.
 
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Error as MetadataError, Record, Transaction, Version};
+use tessera_metadata::{Error as MetadataError, Fate, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{CanBeUndeleted, RepositoryId, Retired};
 
 use crate::rename::Inherited;
 use crate::{
-    Acknowledged, AppliedAnew, Catalog, CorruptPartial, DroppedCommit, EarlyPurge, Error,
-    ExpectedReturn, ForwardedCommit, ImportedRef, LateCommit, MAX_ATTEMPTS, MissingFile, Pending,
-    PinnedCommit, Ref, RefChange, RefsWritten, Repository, RepositoryName, RepositoryRecord,
-    Result, RevivedRef, TagMessage,
+    Catalog, Error, MAX_ATTEMPTS, Pending, Ref, Repository, RepositoryName, RepositoryRecord,
+    Result, TagMessage,
 };
 
 /// Leads from a deleted incarnation to the one as which it came back. It is never cleared.
@@ -23,7 +21,7 @@ use crate::{
 struct UndeletedAs(RepositoryId);
 
 impl Record for UndeletedAs {
-    const TABLE: &'static str = tessera_metadata::table!("undeleted-as", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("undeleted-as", WithRepository(Unmanaged));
 }
 
 /// A deleted repository that could be brought back when it was read.
@@ -135,26 +133,7 @@ impl Catalog {
         self.copy_history(from, to, &self.list_commits(from).await?).await?;
         self.copy_table_if::<Ref>(&conditions, from, to, |_| true).await?;
         self.copy_table_if::<TagMessage>(&conditions, from, to, |_| true).await?;
-        self.copy_table_if::<CorruptPartial>(&conditions, from, to, |_| true).await?;
-        self.copy_migration_records(&conditions, from, to).await
-    }
-
-    /// Without these, `migrate verify` would take all that the legacy hub has for late writes.
-    pub(crate) async fn copy_migration_records(
-        &self,
-        conditions: &Transaction,
-        from: RepositoryId,
-        to: RepositoryId,
-    ) -> Result<()> {
-        macro_rules! copy {
-            ($($table:ty),+) => {
-                $(Box::pin(self.copy_table_if::<$table>(conditions, from, to, |_| true)).await?;)+
-            };
-        }
-        copy!(ImportedRef, RefsWritten, RefChange, RevivedRef, Acknowledged, AppliedAnew);
-        copy!(ForwardedCommit, LateCommit, PinnedCommit, DroppedCommit);
-        copy!(EarlyPurge, ExpectedReturn, MissingFile);
-        Ok(())
+        self.copy_tables(Fate::Moved, &conditions, from, to).await
     }
 
     /// Gives that incarnation the name and the settings of the deleted one. Safe to repeat.

@@ -8,8 +8,8 @@ use futures::TryStreamExt;
 use tessera_catalog::Pending;
 use tessera_metadata::{Key, MAX_OPERATIONS, Partition, Record, Transaction, Version, Versioned};
 use tessera_store::{
-    CanBeUndeleted, Expected, FileHashAlias, Importing, PackGrant, PartialImport, Pin, Purged,
-    Purges, Recent, Remains, RepositoryId, Retired, Returned, Root, SentPack, UploadedAgain,
+    CanBeUndeleted, PackGrant, PartialImport, Pin, Purges, Recent, Remains, RepositoryId, Retired,
+    SentPack,
 };
 
 use crate::Result;
@@ -60,23 +60,10 @@ impl Run<'_> {
         self.wait_while_paused().await;
         // This goes first, so that no undelete takes what is left for all (`models/undelete.pml`).
         metadata.delete_all(repository.key::<CanBeUndeleted>()).await?;
-        futures::try_join!(
-            metadata.delete_all(repository.key::<Remains>()),
-            metadata.delete_all(repository.key::<Pin>()),
-            metadata.delete_all(repository.key::<SentPack>()),
-            metadata.delete_all(repository.key::<Root>()),
-            metadata.delete_all(repository.key::<FileHashAlias>()),
-            metadata.delete_all(repository.key::<Purged>()),
-            metadata.delete_all(repository.key::<Returned>()),
-            metadata.delete_all(repository.key::<UploadedAgain>()),
-            metadata.delete_all(repository.key::<Importing>()),
-            metadata.delete_all(repository.key::<PartialImport>()),
-        )?;
         self.collector.catalog.clear(repository).await?;
         let mut transaction = Transaction::new(repository.partition());
         transaction.delete(&repository.key::<Purges>());
         transaction.delete(&repository.key::<Recent>());
-        transaction.delete(&repository.key::<Expected>());
         transaction.put(&repository.key(), &Retired { cleared: true, ..retired });
         Ok(metadata.commit(transaction).await.map(drop)?)
     }

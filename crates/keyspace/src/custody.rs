@@ -30,7 +30,7 @@ pub enum Custody {
 }
 
 impl Record for Custody {
-    const TABLE: &'static str = tessera_metadata::table!("key-custody", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("key-custody", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 
@@ -45,7 +45,8 @@ impl Custody {
 struct FrozenAt(Timestamp);
 
 impl Record for FrozenAt {
-    const TABLE: &'static str = tessera_metadata::table!("key-frozen-at", WithRepository);
+    const TABLE: &'static str =
+        tessera_metadata::table!("key-frozen-at", WithRepository(Unmanaged));
 }
 
 /// When a client last left a key's tombstone, or had a deletion of it forwarded.
@@ -53,7 +54,8 @@ impl Record for FrozenAt {
 pub(crate) struct DeletedAt(pub(crate) Timestamp);
 
 impl Record for DeletedAt {
-    const TABLE: &'static str = tessera_metadata::table!("key-deleted-at", WithRepository);
+    const TABLE: &'static str =
+        tessera_metadata::table!("key-deleted-at", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 

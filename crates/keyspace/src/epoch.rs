@@ -47,7 +47,7 @@ pub struct OpenEpoch {
 }
 
 impl Record for OpenEpoch {
-    const TABLE: &'static str = tessera_metadata::table!("key-epoch", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("key-epoch", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 
@@ -62,7 +62,8 @@ impl OpenEpoch {
 pub(crate) struct SkippedEpochs(Vec<Range<u64>>);
 
 impl Record for SkippedEpochs {
-    const TABLE: &'static str = tessera_metadata::table!("key-epochs-skipped", WithRepository);
+    const TABLE: &'static str =
+        tessera_metadata::table!("key-epochs-skipped", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 
@@ -104,7 +105,8 @@ pub struct KeyEpochs {
 pub struct LastWrite(pub [u8; 20]);
 
 impl Record for LastWrite {
-    const TABLE: &'static str = tessera_metadata::table!("last-key-write", WithRepository);
+    const TABLE: &'static str =
+        tessera_metadata::table!("last-key-write", WithRepository(Unmanaged));
 }
 
 impl LastWrite {

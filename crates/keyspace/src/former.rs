@@ -33,7 +33,7 @@ pub(crate) struct Former {
 }
 
 impl Record for Former {
-    const TABLE: &'static str = tessera_metadata::table!("key-former", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("key-former", WithRepository(Unmanaged));
 }
 
 impl Former {

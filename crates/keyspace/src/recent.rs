@@ -30,7 +30,7 @@ const FORGOTTEN_AT_ONCE: usize = 256;
 pub(crate) struct Deletion(pub(crate) LastWrite);
 
 impl Record for Deletion {
-    const TABLE: &'static str = tessera_metadata::table!("key-deletion", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("key-deletion", WithRepository(Unmanaged));
 }
 
 impl Deletion {
@@ -52,7 +52,7 @@ pub(crate) struct CommitStep {
 }
 
 impl Record for CommitStep {
-    const TABLE: &'static str = tessera_metadata::table!("key-commit", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("key-commit", WithRepository(Unmanaged));
 }
 
 impl CommitStep {

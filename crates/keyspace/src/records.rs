@@ -128,7 +128,7 @@ pub enum Provenance {
 }
 
 impl Record for KeyRecord {
-    const TABLE: &'static str = tessera_metadata::table!("key", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("key", WithRepository(Unmanaged));
     const VISIBLE: bool = true;
 }
 

@@ -43,7 +43,7 @@ pub struct Completion {
 }
 
 impl Record for Upload {
-    const TABLE: &'static str = tessera_metadata::table!("key-upload", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("key-upload", WithRepository(Unmanaged));
     const VISIBLE: bool = true;
 }
 

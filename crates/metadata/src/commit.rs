@@ -12,6 +12,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, patiently};
 
@@ -128,12 +129,23 @@ impl Metadata {
     /// Deletes every record under `prefix`, unread and on no condition. Any of the deletes may land
     /// late, so this is only for keys that will never be wanted again.
     pub async fn delete_all<R: Record>(&self, prefix: Key<R>) -> Result<()> {
+        let delete = |transaction: &mut Transaction, key: Bytes| {
+            transaction.delete(&Key::<R>::from_bytes(transaction.partition(), key.to_vec()));
+        };
+        self.delete_range(&prefix, delete).await
+    }
+
+    pub(crate) async fn delete_range<R>(
+        &self,
+        prefix: &Key<R>,
+        delete: fn(&mut Transaction, Bytes),
+    ) -> Result<()> {
         let partition = self.checked(prefix.partition());
         loop {
             let page = self.engine().scan(partition, prefix.range(None), MAX_OPERATIONS).await?;
             let mut transaction = Transaction::new(partition);
             for (key, _) in &page {
-                transaction.delete(&Key::<R>::from_bytes(partition, key.to_vec()));
+                delete(&mut transaction, key.clone());
             }
             if !page.is_empty() {
                 self.commit(transaction).await.map(drop)?;

@@ -23,7 +23,7 @@ use crate::{
 const READS_AT_ONCE: usize = 256;
 
 /// How many records `scan_all` reads at a time.
-const PAGE_RECORDS: usize = 500;
+pub(crate) const PAGE_RECORDS: usize = 500;
 
 /// The metadata store. Every read is linearizable. Clones are cheap, and share one engine.
 #[derive(Clone)]

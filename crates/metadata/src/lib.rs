@@ -30,6 +30,7 @@ mod commit;
 mod effects;
 mod error;
 mod etcd;
+mod fates;
 mod format;
 mod groups;
 mod handle;
@@ -76,6 +77,7 @@ pub use error::{Error, Result};
 pub use etcd::{
     AddressBook, EtcdEngine, EtcdGroups, EtcdSettings, EtcdTls, GroupState, GroupStatus, Regrouping,
 };
+pub use fates::{Fate, Stretch};
 pub use format::FormatLevel;
 pub use handle::Metadata;
 pub use identity::Identity;

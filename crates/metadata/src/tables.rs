@@ -11,10 +11,12 @@ use std::sync::LazyLock;
 pub use inventory;
 use tessera_chunking::Sha256;
 
-use crate::Partition;
+use crate::{Fate, Partition};
 
 /// Declares a table with its [`Placement`](crate::tables::Placement), and gives its name for
 /// [`Record::TABLE`](crate::Record::TABLE).
+///
+/// A repository's table also names its [`Fate`](crate::Fate), as in `WithRepository(Moved)`.
 ///
 /// Add `copied_last = N` if its records are written before a record in another partition comes to
 /// rely on them. A backup copies such tables after all the rest, the lowest number first, so that it
@@ -22,6 +24,8 @@ use crate::Partition;
 #[macro_export]
 macro_rules! table {
     ($name:literal, $placement:ident $(($($detail:expr),*))? $(, copied_last = $turn:literal)?) => {{
+        #[allow(unused_imports)]
+        use $crate::Fate::*;
         $crate::tables::inventory::submit! {
             $crate::tables::Table {
                 name: $name,
@@ -52,7 +56,7 @@ pub enum Placement {
     /// All are in the first partition.
     First,
     /// The key starts with a repository's id, which starts with its partition.
-    WithRepository,
+    WithRepository(Fate),
     /// The key is a repository's name.
     WithName,
     /// The key starts with the SHA-256 of a repository's name.
@@ -103,7 +107,9 @@ impl Placement {
     pub fn of<'a>(self, key: &'a [u8], value: &'a [u8]) -> Option<Place<'a>> {
         Some(match self {
             Self::First => Place::At(Partition(0)),
-            Self::WithRepository => Place::At(Partition(u16::from_be_bytes(*key.first_chunk()?))),
+            Self::WithRepository(_) => {
+                Place::At(Partition(u16::from_be_bytes(*key.first_chunk()?)))
+            }
             Self::WithName => Place::WithName(key.into()),
             Self::WithHashedName => Place::WithHashedName(Sha256(*key.first_chunk()?)),
             Self::ByKey => Place::Hashed(key.into()),

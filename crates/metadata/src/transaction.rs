@@ -108,6 +108,12 @@ impl Transaction {
         puts.map(|(key, _)| key.clone()).collect()
     }
 
+    /// A put or a deletion in a table whose type is unknown, and which is therefore not repeated.
+    pub(crate) fn write_untyped(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.is_repeatable = false;
+        self.write(key, value);
+    }
+
     fn own<R>(&self, key: &Key<R>) -> Bytes {
         assert_eq!(key.partition(), self.partition, "{key:?} is outside the transaction");
         key.to_bytes()

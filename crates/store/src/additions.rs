@@ -18,7 +18,7 @@ use crate::{FileId, RepositoryId, Result, Root, Store};
 pub struct FileAdded;
 
 impl Record for FileAdded {
-    const TABLE: &'static str = tessera_metadata::table!("inline-added", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("inline-added", WithRepository(Left));
 }
 
 impl FileAdded {
@@ -59,7 +59,7 @@ pub struct UploadedAgain {
 }
 
 impl Record for UploadedAgain {
-    const TABLE: &'static str = tessera_metadata::table!("uploaded-again", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("uploaded-again", WithRepository(Moved));
     const REPEATABLE: bool = true;
 }
 

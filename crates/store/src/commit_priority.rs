@@ -31,7 +31,7 @@ pub struct CommitPriority {
 }
 
 impl Record for CommitPriority {
-    const TABLE: &'static str = tessera_metadata::table!("precedence", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("precedence", WithRepository(Left));
 }
 
 impl CommitPriority {
@@ -46,7 +46,7 @@ impl CommitPriority {
 pub struct Claimed;
 
 impl Record for Claimed {
-    const TABLE: &'static str = tessera_metadata::table!("claimed", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("claimed", WithRepository(Left));
 }
 
 /// A purge's place among claims: since when it has waited, and the commits whose claims it found then.

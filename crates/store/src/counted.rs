@@ -29,7 +29,7 @@ use crate::{
 pub struct Counted;
 
 impl Record for Counted {
-    const TABLE: &'static str = tessera_metadata::table!("counted", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("counted", WithRepository(Unmanaged));
 }
 
 /// A root's reference count: its keys, and its uploads that have no key yet. It outlasts a purge, as the keys
@@ -47,7 +47,7 @@ pub struct Count {
 }
 
 impl Record for Count {
-    const TABLE: &'static str = tessera_metadata::table!("root-count", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("root-count", WithRepository(Unmanaged));
 }
 
 impl Count {
@@ -114,7 +114,7 @@ pub struct Dropped {
 }
 
 impl Record for Dropped {
-    const TABLE: &'static str = tessera_metadata::table!("dropped-root", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("dropped-root", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 

@@ -42,7 +42,7 @@ pub enum Pinned {
 }
 
 impl Record for Pin {
-    const TABLE: &'static str = tessera_metadata::table!("pin", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("pin", WithRepository(Left));
     const REPEATABLE: bool = true;
 }
 

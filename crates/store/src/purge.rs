@@ -26,7 +26,7 @@ pub(crate) const TICK: Duration = Duration::from_millis(1);
 pub struct Purges;
 
 impl Record for Purges {
-    const TABLE: &'static str = tessera_metadata::table!("purges", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("purges", WithRepository(Unmanaged));
 }
 
 /// Rewritten by every prune. A tag is made on condition of its version (`models/prune.pml`).
@@ -34,7 +34,7 @@ impl Record for Purges {
 pub struct Prunes;
 
 impl Record for Prunes {
-    const TABLE: &'static str = tessera_metadata::table!("prunes", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("prunes", WithRepository(Left));
 }
 
 /// Why a file was purged, which decides what its commits show.
@@ -59,7 +59,7 @@ pub struct Purged {
 }
 
 impl Record for Purged {
-    const TABLE: &'static str = tessera_metadata::table!("purged", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("purged", WithRepository(Rebuilt));
     const VISIBLE: bool = true;
 }
 
@@ -84,7 +84,7 @@ impl Purged {
 pub struct Returned;
 
 impl Record for Returned {
-    const TABLE: &'static str = tessera_metadata::table!("returned", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("returned", WithRepository(Moved));
     const REPEATABLE: bool = true;
 }
 

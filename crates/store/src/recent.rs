@@ -99,7 +99,7 @@ impl Record for Recent {
 /// A repository has one of these, and so has an account.
 fn place<'a>(key: &'a [u8], value: &'a [u8]) -> Option<Place<'a>> {
     if key.len() >= size_of::<RepositoryId>() {
-        Placement::WithRepository
+        Placement::WithRepository(tessera_metadata::Fate::Unmanaged)
     } else {
         Placement::ByKey
     }

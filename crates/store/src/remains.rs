@@ -32,7 +32,7 @@ pub struct Remains {
 }
 
 impl Record for Remains {
-    const TABLE: &'static str = tessera_metadata::table!("remains", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("remains", WithRepository(Rebuilt));
     const REPEATABLE: bool = true;
 }
 
@@ -55,7 +55,7 @@ pub struct CanBeUndeleted {
 }
 
 impl Record for CanBeUndeleted {
-    const TABLE: &'static str = tessera_metadata::table!("recallable", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("recallable", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 

@@ -103,7 +103,7 @@ impl Retired {
 }
 
 impl Record for Retired {
-    const TABLE: &'static str = tessera_metadata::table!("retired", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("retired", WithRepository(Unmanaged));
 }
 
 #[tessera_runtime::boxed]

@@ -33,7 +33,7 @@ pub struct Root {
 }
 
 impl Record for Root {
-    const TABLE: &'static str = tessera_metadata::table!("root", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("root", WithRepository(Rebuilt));
 }
 
 impl Root {

@@ -41,7 +41,7 @@ pub(crate) struct Note {
 }
 
 impl Record for Note {
-    const TABLE: &'static str = tessera_metadata::table!("s3-note", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("s3-note", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 

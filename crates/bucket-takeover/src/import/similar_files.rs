@@ -37,7 +37,7 @@ const LONGEST_POLL: Duration = Duration::from_secs(1);
 struct Turn(Timestamp);
 
 impl Record for Turn {
-    const TABLE: &'static str = tessera_metadata::table!("s3-turn", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("s3-turn", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 

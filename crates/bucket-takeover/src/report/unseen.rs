@@ -28,7 +28,8 @@ const UPLOADS: &str = "MinIO lists no upload that was opened before its last res
 struct Inventoried;
 
 impl Record for Inventoried {
-    const TABLE: &'static str = tessera_metadata::table!("s3-inventoried", WithRepository);
+    const TABLE: &'static str =
+        tessera_metadata::table!("s3-inventoried", WithRepository(Unmanaged));
     const REPEATABLE: bool = true;
 }
 

@@ -61,7 +61,7 @@ pub(crate) struct Job {
 }
 
 impl Record for Job {
-    const TABLE: &'static str = tessera_metadata::table!("s3-job", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("s3-job", WithRepository(Unmanaged));
 }
 
 /// What `verify` found, apart from problems.

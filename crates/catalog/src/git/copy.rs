@@ -1,4 +1,4 @@
-//! Copies and clears all of a repository's git records.
+//! Copies all of a repository's git records.
 //!
 //! Invariant (kept): the copy has all that its objects name, however busy its source is.
 
@@ -8,9 +8,7 @@ use parking_lot::Mutex;
 use tessera_metadata::{Key, Transaction};
 use tessera_store::RepositoryId;
 
-use super::draft::Receipt;
 use super::pieces::Piece;
-use super::recent::Tip;
 use super::refs::{GitTag, Rewritten};
 use super::twins::GitTwin;
 use super::{GitObject, Stored, id_in};
@@ -58,15 +56,5 @@ impl Catalog {
         }
         writer.flush().await?;
         self.copy_table_if::<Piece>(&always, from, to, |_| true).await
-    }
-
-    pub(crate) async fn clear_git_records(&self, id: RepositoryId) -> Result<()> {
-        self.metadata.delete_all(id.key::<Receipt>()).await?;
-        self.metadata.delete_all(id.key::<Tip>()).await?;
-        self.metadata.delete_all(id.key::<Rewritten>()).await?;
-        self.metadata.delete_all(id.key::<GitTag>()).await?;
-        self.metadata.delete_all(id.key::<GitTwin>()).await?;
-        self.metadata.delete_all(id.key::<Stored>()).await?;
-        Ok(self.metadata.delete_all(id.key::<Piece>()).await?)
     }
 }

@@ -26,7 +26,7 @@ const RECHECKED_FILES: usize = 10_000;
 pub(crate) struct Receipt(pub(crate) Head);
 
 impl Record for Receipt {
-    const TABLE: &'static str = tessera_metadata::table!("commit-receipt", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("commit-receipt", WithRepository(Left));
 }
 
 impl Receipt {

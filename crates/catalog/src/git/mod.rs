@@ -79,7 +79,7 @@ enum Stored {
 }
 
 impl Record for Stored {
-    const TABLE: &'static str = tessera_metadata::table!("git-object", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("git-object", WithRepository(Rebuilt));
     const REPEATABLE: bool = true;
 }
 

@@ -24,7 +24,7 @@ pub(super) type PieceId = [u8; ID_BYTES];
 pub(super) struct Piece(Bytes);
 
 impl Record for Piece {
-    const TABLE: &'static str = tessera_metadata::table!("git-piece", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("git-piece", WithRepository(Rebuilt));
     const REPEATABLE: bool = true;
 }
 

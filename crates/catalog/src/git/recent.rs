@@ -86,7 +86,7 @@ pub(crate) struct Tip {
 }
 
 impl Record for Tip {
-    const TABLE: &'static str = tessera_metadata::table!("git-tip", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("git-tip", WithRepository(Left));
     const REPEATABLE: bool = true;
 }
 

@@ -36,7 +36,7 @@ pub(crate) struct GitTag {
 }
 
 impl Record for GitTag {
-    const TABLE: &'static str = tessera_metadata::table!("git-tag", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("git-tag", WithRepository(Rebuilt));
     const REPEATABLE: bool = true;
 }
 
@@ -45,7 +45,7 @@ impl Record for GitTag {
 pub(crate) struct Rewritten;
 
 impl Record for Rewritten {
-    const TABLE: &'static str = tessera_metadata::table!("git-rewritten", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("git-rewritten", WithRepository(Rebuilt));
 }
 
 /// A ref, as git is shown it.

@@ -26,7 +26,7 @@ const COMMIT_BYTES: usize = 256;
 pub(crate) struct GitTwin(GitId);
 
 impl Record for GitTwin {
-    const TABLE: &'static str = tessera_metadata::table!("git-twin", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("git-twin", WithRepository(Rebuilt));
 }
 
 impl GitTwin {

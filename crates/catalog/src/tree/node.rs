@@ -28,7 +28,7 @@ pub(crate) enum Node {
 }
 
 impl Record for Node {
-    const TABLE: &'static str = tessera_metadata::table!("node", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("node", WithRepository(Rebuilt));
     const REPEATABLE: bool = true;
 }
 

@@ -62,7 +62,8 @@ struct ImportLease {
 }
 
 impl Record for ImportLease {
-    const TABLE: &'static str = tessera_metadata::table!("migration-reading", WithRepository);
+    const TABLE: &'static str =
+        tessera_metadata::table!("migration-reading", WithRepository(Unmanaged));
 }
 
 /// Whether a file is stored already, and otherwise which node, if any, has claimed its import.

@@ -53,7 +53,8 @@ pub(crate) struct Strand {
 }
 
 impl Record for Strand {
-    const TABLE: &'static str = tessera_metadata::table!("migration-strand", WithRepository);
+    const TABLE: &'static str =
+        tessera_metadata::table!("migration-strand", WithRepository(Unmanaged));
 }
 
 /// A hash of a strand's files, so that a key always stands for the same work.

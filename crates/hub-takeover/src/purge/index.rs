@@ -48,7 +48,8 @@ impl Record for PurgedIn {
 struct Inheriting;
 
 impl Record for Inheriting {
-    const TABLE: &'static str = tessera_metadata::table!("migration-inheriting", WithRepository);
+    const TABLE: &'static str =
+        tessera_metadata::table!("migration-inheriting", WithRepository(Unmanaged));
 }
 
 /// The purges of one of the legacy hub's repositories, under all the names that it has had.

@@ -62,7 +62,8 @@ pub(crate) struct SalvagedFrom {
 }
 
 impl Record for SalvagedFrom {
-    const TABLE: &'static str = tessera_metadata::table!("migration-salvaged-from", WithRepository);
+    const TABLE: &'static str =
+        tessera_metadata::table!("migration-salvaged-from", WithRepository(Unmanaged));
 }
 
 impl SalvagedFrom {

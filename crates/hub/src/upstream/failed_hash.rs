@@ -10,7 +10,8 @@ use tessera_store::RepositoryId;
 pub struct FailedHash;
 
 impl Record for FailedHash {
-    const TABLE: &'static str = tessera_metadata::table!("migration-failed-hash", WithRepository);
+    const TABLE: &'static str =
+        tessera_metadata::table!("migration-failed-hash", WithRepository(Unmanaged));
 }
 
 impl FailedHash {

@@ -27,7 +27,7 @@ pub struct Expected {
 }
 
 impl Record for Expected {
-    const TABLE: &'static str = tessera_metadata::table!("expected", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("expected", WithRepository(Left));
     const REPEATABLE: bool = true;
 }
 

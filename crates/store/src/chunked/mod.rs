@@ -123,7 +123,7 @@ pub struct FileHashAlias {
 }
 
 impl Record for FileHashAlias {
-    const TABLE: &'static str = tessera_metadata::table!("alias", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("alias", WithRepository(Rebuilt));
 }
 
 impl FileHashAlias {

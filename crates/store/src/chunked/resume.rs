@@ -34,7 +34,7 @@ pub struct SentPack {
 }
 
 impl Record for SentPack {
-    const TABLE: &'static str = tessera_metadata::table!("sent-pack", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("sent-pack", WithRepository(Left));
     const REPEATABLE: bool = true;
 }
 

@@ -57,7 +57,7 @@ pub struct Part {
 }
 
 impl Record for Part {
-    const TABLE: &'static str = tessera_metadata::table!("part", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("part", WithRepository(Unmanaged));
     const VISIBLE: bool = true;
 }
 

@@ -36,7 +36,7 @@ pub struct Importing {
 }
 
 impl Record for Importing {
-    const TABLE: &'static str = tessera_metadata::table!("importing", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("importing", WithRepository(Left));
     const REPEATABLE: bool = true;
 }
 

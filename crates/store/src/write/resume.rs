@@ -51,7 +51,7 @@ pub struct PartialImport {
 }
 
 impl Record for PartialImport {
-    const TABLE: &'static str = tessera_metadata::table!("partial-import", WithRepository);
+    const TABLE: &'static str = tessera_metadata::table!("partial-import", WithRepository(Left));
     const REPEATABLE: bool = true;
 }
 
