@@ -36,7 +36,7 @@ pub(crate) struct Recent {
     all_changed_at: Mutex<Option<Instant>>,
     pub(crate) heard: Cache<TokenId, TokenCheck>,
     /// The limits that may be unsettled, by whether they were read after the last older node had gone.
-    pub(crate) limited: Cache<bool, Arc<[Limited]>>,
+    pub(crate) limited: tessera_runtime::Loader<bool, Arc<[Limited]>>,
 }
 
 impl Default for Recent {
@@ -49,7 +49,7 @@ impl Default for Recent {
             changed_at: Cache::new(RECENT_TOKENS),
             all_changed_at: Mutex::default(),
             heard: Cache::new(RECENT_TOKENS),
-            limited: Cache::new(BEGUN_TOKENS),
+            limited: Cache::new(BEGUN_TOKENS).into(),
         }
     }
 }

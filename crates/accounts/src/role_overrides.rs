@@ -176,10 +176,11 @@ impl Accounts {
     /// The flag says that no older node can record more.
     async fn possibly_limited(&self) -> Result<(bool, Arc<[Limited]>)> {
         let is_final = self.metadata.has_format(FormatLevel::FIVE).await?;
-        Ok((
-            is_final,
-            self.recent.limited.get_or_insert_async(&is_final, self.all_limited()).await?,
-        ))
+        let read = || {
+            let accounts = self.clone();
+            async move { accounts.all_limited().await }
+        };
+        Ok((is_final, self.recent.limited.get_or_load(&is_final, read).await?))
     }
 
     async fn all_limited(&self) -> Result<Arc<[Limited]>> {

@@ -58,7 +58,7 @@ use std::sync::{Arc, OnceLock};
 use quick_cache::sync::Cache;
 use tessera_chunking::Sha256;
 use tessera_metadata::{Metadata, Transaction, Version};
-use tessera_runtime::KeyedMutex;
+use tessera_runtime::{KeyedMutex, Loader};
 use tessera_store::{RepositoryId, Store};
 
 pub use alias::{Alias, AliasState, Case, StoredAliases};
@@ -125,10 +125,10 @@ struct Memory {
     git: git::recent::RecentCache,
     heads: Cache<(RepositoryId, Option<Version>, CommitId), Head>,
     /// The commits that squashes have dropped, in order.
-    dropped: Cache<(RepositoryId, Version), Arc<[CommitId]>, squash::ByCommits>,
+    dropped: Loader<(RepositoryId, Version), Arc<[CommitId]>, squash::ByCommits>,
     recent_commits: Cache<(RepositoryId, CommitId), Arc<RecentCommit>>,
     names: Cache<RepositoryId, RepositoryName>,
-    conventions: Cache<(RepositoryId, Option<Version>), Conventions>,
+    conventions: Loader<(RepositoryId, Option<Version>), Conventions>,
     /// The id that a name had when last read. Only ever a guess, checked by the read that uses it.
     likely_ids: Cache<RepositoryName, RepositoryId>,
     /// The tree that was last located in a repository. It too is only a guess.
@@ -155,10 +155,10 @@ impl Catalog {
             git: Default::default(),
             heads: Cache::new(CACHED_ITEMS),
             // With so few expected items it has one shard, and the longest history fits.
-            dropped: Cache::with_weighter(32, DROPPED_CACHE_BYTES, squash::ByCommits),
+            dropped: Cache::with_weighter(32, DROPPED_CACHE_BYTES, squash::ByCommits).into(),
             recent_commits: Cache::new(CACHED_ITEMS),
             names: Cache::new(CACHED_ITEMS),
-            conventions: Cache::new(CACHED_ITEMS),
+            conventions: Cache::new(CACHED_ITEMS).into(),
             likely_ids: Cache::new(CACHED_ITEMS),
             likely_trees: Cache::new(CACHED_ITEMS),
             file_hashes: Cache::new(CACHED_ITEMS),

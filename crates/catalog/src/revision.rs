@@ -94,12 +94,12 @@ impl Catalog {
     ) -> Result<Conventions> {
         match repository.authority {
             Authority::Switched { legacy_id: Some(_) } => {
-                let read = self.conventions(repository.id);
-                timed(
-                    Phase::Metadata,
-                    self.memory.conventions.get_or_insert_async(&(repository.id, purges), read),
-                )
-                .await
+                let key = (repository.id, purges);
+                let read = || {
+                    let catalog = self.clone();
+                    async move { catalog.conventions(key.0).await }
+                };
+                timed(Phase::Metadata, self.memory.conventions.get_or_load(&key, read)).await
             }
             // A duplicate is given its source's conventions after it has been made.
             _ => self.conventions(repository.id).await,

@@ -123,8 +123,12 @@ impl Catalog {
     /// Whether a commit of a snapshot's repository is dropped. Only a snapshot that was named by its id can tell.
     pub async fn is_dropped(&self, snapshot: &Snapshot, commit: CommitId) -> Result<bool> {
         let Some(version) = snapshot.may_have_dropped else { return Ok(false) };
-        let (key, find) = ((snapshot.repository, version), self.find_dropped(snapshot.repository));
-        let dropped = self.memory.dropped.get_or_insert_async(&key, find).await?;
+        let key = (snapshot.repository, version);
+        let find = || {
+            let catalog = self.clone();
+            async move { catalog.find_dropped(key.0).await }
+        };
+        let dropped = self.memory.dropped.get_or_load_charged(&key, find).await?;
         Ok(dropped.binary_search(&commit).is_ok())
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::sync::{Mutex, SetOnce};
 use tokio::time::timeout;
 
-use crate::{Budget, Charge, Holder, SharedHolder};
+use crate::{Budget, Charge, Holder, SharedHolder, apart};
 
 tokio::task_local! {
     static CURRENT: Meter;
@@ -103,28 +103,54 @@ impl Meter {
 
     /// Charges more, and waits for it if need be.
     pub async fn add(&self, bytes: u64) -> Result<(), OverBudget> {
-        let Shared { budget, holder, charge, .. } = &*self.0;
-        let mut charge = charge.lock().await;
-        let total = self.bytes().saturating_add(bytes);
-        let owed = total.saturating_sub(Self::FREE_BYTES);
-        if owed > budget.largest_charge() {
-            return Err(OverBudget::TooLarge);
-        }
-        if owed > 0 {
-            let charge = charge.get_or_insert_with(|| budget.open(holder.get()));
-            if !charge.try_grow(owed.min(bytes)) {
-                self.0.has_waited.set(()).ok();
-                // It is boxed so that the many futures which may charge stay small.
-                let growing = Box::pin(timeout(Self::LONGEST_WAIT, charge.grow(owed.min(bytes))));
-                growing.await.map_err(|_| OverBudget::Busy)?;
-            }
-        }
-        let before = self.0.bytes.swap(total, Ordering::Relaxed);
-        drop(charge);
-        if before < Self::HEAVY_BYTES && total >= Self::HEAVY_BYTES {
+        let at_once = self.0.charge.try_lock().map(|mut charge| self.try_add(&mut charge, bytes));
+        let before = match at_once.unwrap_or(Ok(None))? {
+            Some(before) => before,
+            // It is boxed so that the many futures which may charge stay small.
+            None => Box::pin(apart(self.clone().add_in_turn(bytes))).await?,
+        };
+        if before < Self::HEAVY_BYTES && before + bytes >= Self::HEAVY_BYTES {
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    /// Returns what had been charged before, or `None` if there is no room now.
+    fn try_add(&self, charge: &mut Option<Charge>, bytes: u64) -> Result<Option<u64>, OverBudget> {
+        let Shared { budget, holder, .. } = &*self.0;
+        let owed = self.owed_with(bytes);
+        if owed > budget.largest_charge() {
+            return Err(OverBudget::TooLarge);
+        }
+        let has_room = owed == 0
+            || charge.get_or_insert_with(|| budget.open(holder.get())).try_grow(owed.min(bytes));
+        Ok(has_room.then(|| self.0.bytes.fetch_add(bytes, Ordering::Relaxed)))
+    }
+
+    /// It holds up the request's other charges, and its holder's other requests.
+    async fn add_in_turn(self, bytes: u64) -> Result<u64, OverBudget> {
+        let mut charge = self.0.charge.lock().await;
+        if let Some(before) = self.try_add(&mut charge, bytes)? {
+            return Ok(before);
+        }
+        self.0.has_waited.set(()).ok();
+        let charge = charge.as_mut().expect("the attempt has opened it");
+        let growing = charge.grow(self.owed_with(bytes).min(bytes));
+        timeout(Self::LONGEST_WAIT, growing).await.map_err(|_| OverBudget::Busy)?;
+        Ok(self.0.bytes.fetch_add(bytes, Ordering::Relaxed))
+    }
+
+    fn owed_with(&self, bytes: u64) -> u64 {
+        self.bytes().saturating_add(bytes).saturating_sub(Self::FREE_BYTES)
+    }
+
+    /// Runs `work` with this as the current meter, and drops it once the request has to wait for memory.
+    pub(crate) async fn run_unless_short<T>(self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = self.0.has_waited.wait() => None,
+            outcome = CURRENT.scope(self.clone(), work) => Some(outcome),
+        }
     }
 }
 
@@ -135,18 +161,6 @@ pub async fn charge(bytes: usize) {
     if let Err(refusal) = meter.add(bytes as u64).await {
         meter.0.refusal.set(refusal).ok();
         pending().await
-    }
-}
-
-/// Runs work that other requests may be waiting for, such as filling an entry of a cache. If this
-/// request has to wait for memory, the work is dropped and the result is `None`. Otherwise a holder
-/// who had used up its own share could make everyone else wait with it.
-pub async fn unless_short_of_memory<T>(work: impl Future<Output = T>) -> Option<T> {
-    let Some(meter) = Meter::current() else { return Some(work.await) };
-    tokio::select! {
-        biased;
-        _ = meter.0.has_waited.wait() => None,
-        outcome = work => Some(outcome),
     }
 }
 
@@ -170,5 +184,17 @@ mod tests {
         assert_eq!(meter().run(charge(1000)).await, Ok(()));
         drop(first);
         assert_eq!(meter().run(charge(3 << 20)).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_charge_that_stands_still_holds_up_no_other() {
+        let budget = Budget::for_growth(8 << 20);
+        let [first, second] = [(); 2].map(|()| Meter::new(budget.clone(), SharedHolder::default()));
+        first.add(4 << 20).await.unwrap();
+        let mut ahead = std::pin::pin!(second.add(3 << 20));
+        assert!(futures::poll!(&mut ahead).is_pending());
+        drop(first);
+        let next = tokio::time::timeout(Meter::LONGEST_WAIT, second.add(1000));
+        assert_eq!(next.await, Ok(Ok(())));
     }
 }

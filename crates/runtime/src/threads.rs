@@ -10,9 +10,10 @@ use std::num::NonZero;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU8, Ordering};
 
+use futures::FutureExt;
 use futures::future::{Either, ready};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinError, JoinHandle};
 
 use crate::simulation;
 
@@ -127,13 +128,14 @@ fn lower_priority() {
     rustix::process::nice(NICENESS.load(Ordering::Relaxed).into()).ok();
 }
 
-async fn join<T>(task: JoinHandle<T>) -> T {
-    match task.await {
-        Ok(value) => value,
+/// A task's result, or its panic.
+pub(crate) fn join<T>(task: impl Future<Output = Result<T, JoinError>>) -> impl Future<Output = T> {
+    task.then(|outcome| match outcome {
+        Ok(value) => Either::Left(ready(value)),
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and is about to drop this task too.
-        Err(_) => std::future::pending().await,
-    }
+        Err(_) => Either::Right(std::future::pending()),
+    })
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -103,6 +103,7 @@ impl Check<'_> {
     }
 
     /// The chunks that a record promises and none of its objects can supply.
+    #[expect(clippy::disallowed_methods, reason = "only this check shares it, and polls it all")]
     pub(super) async fn lost_chunks(
         &self,
         pack: Hash,

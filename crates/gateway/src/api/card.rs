@@ -10,7 +10,7 @@ use serde_json::Value;
 use serde_saphyr::{DuplicateKeyPolicy, NonFiniteFloatPolicy};
 use tessera_catalog::BlobId;
 use tessera_hub::{Caller, Error as HubError, Hub, Summary};
-use tessera_runtime::{charge, compute};
+use tessera_runtime::{Loader, charge, compute};
 use tokio::time::timeout;
 
 pub(super) const CARD: &str = "README.md";
@@ -36,7 +36,7 @@ pub(super) struct Card {
 }
 
 /// The cards that have been read lately. `None` stands for one that is too long.
-pub(crate) struct Cards(Cache<Key, Option<Card>, ByBytes>);
+pub(crate) struct Cards(Loader<Key, Option<Card>, ByBytes>);
 
 #[derive(Clone)]
 struct ByBytes;
@@ -51,7 +51,7 @@ impl Weighter<Key, Option<Card>> for ByBytes {
 #[tessera_runtime::boxed]
 impl Cards {
     pub(crate) fn new() -> Self {
-        Self(Cache::with_weighter(10_000, CACHE_BYTES, ByBytes))
+        Self(Cache::with_weighter(10_000, CACHE_BYTES, ByBytes).into())
     }
 
     /// The card of a repository, which is the file `blob` if it has one. `None` if it cannot be read now.
@@ -63,8 +63,8 @@ impl Cards {
         blob: Option<BlobId>,
     ) -> Option<Card> {
         let Some((blob, commit)) = blob.zip(summary.commit) else { return Some(Card::default()) };
-        let read = async {
-            let resolved = hub.resolve(caller, &summary.name, &commit.to_string(), CARD).await?;
+        let read = |hub: Hub, caller: Caller, name| async move {
+            let resolved = hub.resolve(&caller, &name, &commit.to_string(), CARD).await?;
             let ticket = hub.content_ticket(&resolved.ticket)?;
             let length = ticket.size.min(READ_BYTES);
             charge(length as usize).await;
@@ -77,7 +77,8 @@ impl Cards {
             Ok::<_, HubError>(Some(compute(move || card_of(&yaml)).await))
         };
         let key = (summary.incarnation.clone(), blob);
-        timeout(PATIENCE, self.0.get_or_insert_async(&key, Box::pin(read))).await.ok()?.ok()?
+        let read = || read(hub.clone(), caller.clone(), summary.name.clone());
+        timeout(PATIENCE, self.0.get_or_load_charged(&key, read)).await.ok()?.ok()?
     }
 }
 

@@ -19,11 +19,12 @@ use tessera_chunking::Sha256;
 use tessera_hub::upstream::Sending;
 use tessera_hub::{ContentTicket, Error, Hub, Result, hold};
 use tessera_legacy::{self as legacy, Object};
+use tessera_runtime::Loader;
+use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{FileId, RepositoryId};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Forwarding;
-use super::cached::get_or_read;
 use super::relay::{Body, Origin};
 
 /// A range of a file of this size has no status until the file has been checked.
@@ -33,10 +34,10 @@ const INLINE_BYTES: u64 = 32 << 20;
 /// Of all the inline files that are being read whole into memory.
 const ARRIVING_BYTES: u32 = 128 << 20;
 
-pub(super) type InlineFiles = Cache<(RepositoryId, BlobId), Bytes, ByLength>;
+pub(super) type InlineFiles = Loader<(RepositoryId, BlobId), Bytes, ByLength>;
 
 pub(super) fn inline_files() -> InlineFiles {
-    Cache::with_weighter((INLINE_BYTES >> 12) as usize, INLINE_BYTES, ByLength)
+    Cache::with_weighter((INLINE_BYTES >> 12) as usize, INLINE_BYTES, ByLength).into()
 }
 
 #[derive(Clone)]
@@ -139,16 +140,23 @@ impl Forwarding {
         blob: BlobId,
         range: Range<u64>,
     ) -> Result<Body> {
-        let repository = ticket.repository;
-        let read = || async {
-            let _memory = self.arriving_inline.memory_for(ticket.size).await;
-            let content = self.migration.legacy().read_inline(name, commit, path).await?;
-            match BlobId::of(&content) == blob {
-                true => Ok(content),
-                false => Err(Error::DamagedOnLegacy(path.to_owned())),
+        let (repository, size) = (ticket.repository, ticket.size);
+        let read = || {
+            let (arriving, legacy) =
+                (self.arriving_inline.clone(), self.migration.legacy().clone());
+            let (name, path) = (name.clone(), path.to_owned());
+            async move {
+                let _memory = arriving.memory_for(size).await;
+                let content = legacy.read_inline(&name, commit, &path).await?;
+                match BlobId::of(&content) == blob {
+                    true => Ok(content),
+                    false => Err(Error::DamagedOnLegacy(path)),
+                }
             }
         };
-        let content = get_or_read(&self.inline_files, &(repository, blob), read).await?;
+        let key = (repository, blob);
+        let content = self.inline_files.get_or_load_charged(&key, read);
+        let content = timed(Phase::OtherRequest, content).await?;
         let sha256 = Sha256::of(&content);
         // Only now is its hash known, and the ticket may be for a repository that has lost the name.
         let holder = self.migration.names.holder_if_purged(name, sha256).err_into();

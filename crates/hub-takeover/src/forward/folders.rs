@@ -53,7 +53,7 @@ impl Forwarding {
         theirs: &legacy::Repository,
         folder: Folder<'_>,
     ) -> Result<BTreeSet<String>> {
-        let hub = &**self.migration.legacy();
+        let hub = self.migration.legacy();
         let listing = self.trees.list(hub, &Credential::Operator, theirs, folder).await?;
         Ok(listing.iter().filter_map(|(path, file)| file.map(|_| path.clone())).collect())
     }

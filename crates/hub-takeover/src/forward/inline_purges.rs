@@ -11,10 +11,10 @@ use tessera_catalog::{BlobId, CommitId, Error as CatalogError, Repository};
 use tessera_chunking::Sha256;
 use tessera_legacy::fits_a_url;
 use tessera_runtime::fault;
+use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{Purges, RepositoryId};
 
 use super::Forwarding;
-use super::cached::get_or_read;
 use tessera_hub::{Error, Result};
 
 const READS_AT_ONCE: usize = 8;
@@ -62,14 +62,17 @@ impl Forwarding {
     ) -> Result<Vec<Sha256>> {
         let legacy = self.migration.legacy();
         let hash = |(path, blob): (String, BlobId)| async move {
-            let read = || async {
-                let content = legacy.read_inline(&repository.name, commit, &path).await?;
-                match BlobId::of(&content) == blob {
-                    true => Ok(Sha256::of(&content)),
-                    false => Err(Error::DamagedOnLegacy(path.clone())),
+            let read = || {
+                let (legacy, name, path) = (legacy.clone(), repository.name.clone(), path.clone());
+                async move {
+                    let content = legacy.read_inline(&name, commit, &path).await?;
+                    match BlobId::of(&content) == blob {
+                        true => Ok(Sha256::of(&content)),
+                        false => Err(Error::DamagedOnLegacy(path)),
+                    }
                 }
             };
-            get_or_read(&self.inline_hashes, &blob, read).await
+            timed(Phase::OtherRequest, self.inline_hashes.get_or_load_charged(&blob, read)).await
         };
         stream::iter(files).map(hash).buffered(READS_AT_ONCE).boxed().try_collect().await
     }

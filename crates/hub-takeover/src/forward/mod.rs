@@ -12,7 +12,6 @@
 mod announced_files;
 mod batch_download;
 mod bytes;
-mod cached;
 mod conditional_commit;
 mod copy_budget;
 mod deadline;
@@ -58,7 +57,7 @@ use tessera_catalog::{
 use tessera_chunking::Sha256;
 use tessera_legacy::{Absent, Credential, LegacyHub};
 use tessera_metadata::Version;
-use tessera_runtime::{Budget, ErrorKind};
+use tessera_runtime::{Budget, ErrorKind, Loader};
 use tessera_store::{FileId, RepositoryId, Store};
 use tokio::time::Instant;
 
@@ -84,7 +83,7 @@ pub(crate) struct Forwarding {
     sizes: Arc<Cache<FileId, u64>>,
     last_parts: Arc<last_part::LastParts>,
     /// The bytes of inline files that this node has read from the legacy hub, by the repository that had them.
-    inline_files: Arc<bytes::InlineFiles>,
+    inline_files: bytes::InlineFiles,
     arriving_inline: Arc<bytes::Arriving>,
     mendings: Arc<mend::Mendings>,
     receipts: Arc<receipts::Receipts>,
@@ -94,7 +93,7 @@ pub(crate) struct Forwarding {
     queues: queue::Queues,
     busy_heads: Arc<preupload_check::BusyHeads>,
     /// The SHA-256 of inline files that this node has read.
-    inline_hashes: Arc<Cache<BlobId, Sha256>>,
+    inline_hashes: Loader<BlobId, Sha256>,
     /// When this node first saw each root that has taken a tombstone's place.
     returns_seen: Arc<Cache<(RepositoryId, Version), Instant>>,
     /// Files that are being sent from the store to the legacy hub.
@@ -139,7 +138,7 @@ impl Forwarding {
             migration,
             sizes: Cache::new(CACHED_FILES).into(),
             last_parts: last_part::LastParts::new().into(),
-            inline_files: bytes::inline_files().into(),
+            inline_files: bytes::inline_files(),
             mendings: Arc::default(),
             arriving_inline: bytes::Arriving::new().into(),
             receipts: receipts::receipts().into(),

@@ -381,7 +381,8 @@ impl<'a> There<'a> {
         theirs: &legacy::Repository,
         folder: Folder<'_>,
     ) -> Result<Arc<Listing>> {
-        self.forwarding.trees.list(self.legacy(), &self.credential, theirs, folder).await
+        let hub = self.forwarding.migration.legacy();
+        self.forwarding.trees.list(hub, &self.credential, theirs, folder).await
     }
 
     /// The incarnation, and the file at each path of a branch unless there is none or it was purged.

@@ -16,8 +16,9 @@ use tessera_legacy::{
     self as legacy, Absent, Credential, Folder, LegacyHub, ListingCrossCheck, all_pages,
     second_opinion,
 };
+use tessera_runtime::Loader;
+use tessera_runtime::phase::{Phase, timed};
 
-use super::cached::get_or_read;
 use tessera_hub::Result;
 
 const CACHED_LISTINGS: usize = 64;
@@ -54,19 +55,19 @@ impl Weighter<Key, Cached> for BySize {
     }
 }
 
-pub(super) struct Trees(Cache<Key, Cached, BySize>);
+pub(super) struct Trees(Loader<Key, Cached, BySize>);
 
 #[tessera_runtime::boxed]
 impl Trees {
     pub(super) fn new() -> Self {
-        Self(Cache::with_weighter(CACHED_LISTINGS, CACHED_BYTES, BySize))
+        Self(Cache::with_weighter(CACHED_LISTINGS, CACHED_BYTES, BySize).into())
     }
 
     /// What a folder holds at `theirs.commit`: nothing, if there is no such folder or commit. The
     /// legacy hub must just have shown `theirs` to this caller, who may therefore see the listing.
     pub(super) async fn list(
         &self,
-        hub: &dyn LegacyHub,
+        hub: &Arc<dyn LegacyHub>,
         credential: &Credential,
         theirs: &legacy::Repository,
         folder: Folder<'_>,
@@ -79,23 +80,25 @@ impl Trees {
             folder: folder.path.to_owned(),
             recursive: folder.recursive,
         };
-        let earlier = self.0.remove_if(&key, |cached| !cached.is_confirmed);
-        let read = || async {
+        let earlier = self.0.remove_if(&key, |cached| !cached.is_confirmed).map(|it| it.1);
+        let read = |hub: Arc<dyn LegacyHub>, credential, key: Key, earlier: Option<Cached>| async move {
+            let folder = Folder { path: &key.folder, recursive: key.recursive };
             let entries =
-                all_pages(|cursor| hub.tree(credential, &theirs.name, commit, folder, cursor));
+                all_pages(|cursor| hub.tree(&credential, &key.name, commit, folder, cursor));
             let listing = Arc::new(arrange(entries.try_collect().await?, folder));
             // An empty one costs little to read again, and a hub that is wrong may give it for long.
-            let mut is_confirmed = !listing.is_empty()
-                && earlier.as_ref().is_some_and(|(_, it)| it.listing == listing);
+            let mut is_confirmed =
+                !listing.is_empty() && earlier.as_ref().is_some_and(|it| it.listing == listing);
             if is_confirmed {
                 let files = listing.iter().filter_map(|(path, file)| Some((&**path, (*file)?)));
-                let opinion = second_opinion(hub, &theirs.name, commit, folder, files.collect());
+                let opinion = second_opinion(&*hub, &key.name, commit, folder, files.collect());
                 is_confirmed =
                     opinion.await.is_ok_and(|opinion| opinion != ListingCrossCheck::Disagrees);
             }
             Ok::<_, legacy::Error>(Cached { listing, is_confirmed })
         };
-        match get_or_read(&self.0, &key, read).await {
+        let read = || read(hub.clone(), credential.clone(), key.clone(), earlier.clone());
+        match timed(Phase::OtherRequest, self.0.get_or_load_charged(&key, read)).await {
             Err(error) if error.absent() == Some(Absent::Entry) && !folder.path.is_empty() => {
                 Ok(Arc::default())
             }

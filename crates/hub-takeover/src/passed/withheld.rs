@@ -20,6 +20,7 @@ use tessera_legacy::{
 };
 use tessera_metadata::Key;
 use tessera_migration::HOME;
+use tessera_runtime::Loader;
 use tessera_store::{Blocked, Purged, RepositoryId};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -53,7 +54,7 @@ pub(crate) struct Withheld {
     legacy: Arc<dyn LegacyHub>,
     /// The commits whose history has no inline file of a set, which is given by its hash.
     cleared: Cache<(RepositoryId, Sha256, CommitId), ()>,
-    hashes: Cache<BlobId, Sha256>,
+    hashes: Loader<BlobId, Sha256>,
     packs: Semaphore,
 }
 
@@ -63,7 +64,7 @@ impl Withheld {
             legacy,
             cleared: Cache::new(20 * CACHED_ITEMS),
             packs: Semaphore::new(PACKS_AT_ONCE),
-            hashes: Cache::new(20 * CACHED_ITEMS),
+            hashes: Cache::new(20 * CACHED_ITEMS).into(),
         }
     }
 
@@ -143,14 +144,16 @@ impl Withheld {
         path: &str,
         file: &legacy::File,
     ) -> Result<Sha256> {
-        let read = async {
-            let bytes = self.legacy.read_inline(&of.name, commit, path).await?;
-            if BlobId::of(&bytes) != file.blob {
+        let blob = file.blob;
+        let read = |legacy: Arc<dyn LegacyHub>, name, path: String| async move {
+            let bytes = legacy.read_inline(&name, commit, &path).await?;
+            if BlobId::of(&bytes) != blob {
                 return Err(legacy::Error::unknown("it gave other bytes than it lists").into());
             }
             Ok(Sha256::of(&bytes))
         };
-        self.hashes.get_or_insert_async(&file.blob, read).await
+        let read = || read(self.legacy.clone(), of.name.clone(), path.to_owned());
+        self.hashes.get_or_load_charged(&blob, read).await
     }
 }
 

@@ -22,6 +22,7 @@ use tessera_chunking::Hash;
 use tessera_formats::{Run, Table};
 use tessera_objects::ObjectKey;
 use tessera_runtime::phase::{Phase, timed};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use super::fetch::neighbours;
@@ -43,6 +44,7 @@ const MANIFEST_START_BYTES: u64 = 256 << 10;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Where some chunks of a pack should be.
+#[derive(Clone)]
 struct Location {
     object: ObjectKey,
     table_bytes: u32,
@@ -138,14 +140,14 @@ impl Store {
         }
         let range = &range;
         let openings = cold.into_iter().map(|(pack, runs)| async move {
-            let mut guesses = Vec::new();
-            let shortcut = async {
-                let (object, table_bytes, spans) =
-                    self.find((manifest, locations), &runs, range).await?;
+            let places = Vec::from_iter(runs.iter().map(|it| locations.of(manifest, &it.run)));
+            let ((sender, mut guesses), range) = (oneshot::channel(), range.clone());
+            let shortcut = |store: Self| async move {
+                let (object, table_bytes, spans) = store.find(&runs, &places, &range).await?;
                 let begin = |at| {
                     spans
                         .into_iter()
-                        .map_while(|span| Guess::begin(self, &object, span, at))
+                        .map_while(|span| Guess::begin(&store, &object, span, at))
                         .collect()
                 };
                 let begun: Vec<_> = due.map(begin).unwrap_or_default();
@@ -153,17 +155,18 @@ impl Store {
                     match begun.first().filter(|first| first.covers(&(0..table_bytes))) {
                         Some(first) => first.get(0..table_bytes).await,
                         None => {
-                            self.0.metrics.fetches.inc();
-                            self.blocks().get_unless_crowded(&object, 0..table_bytes).await.ok()
+                            store.0.metrics.fetches.inc();
+                            store.blocks().get_unless_crowded(&object, 0..table_bytes).await.ok()
                         }
                     }
                 };
                 let table = Table::of_pack(pack, &timeout(PATIENCE, table).await.ok()??)?;
-                guesses = begun;
-                Some(OpenPack::new(pack, object, table).with_guesses(&guesses))
+                let open = OpenPack::new(pack, object, table).with_guesses(&begun);
+                sender.send(begun).ok();
+                Some(open)
             };
             Box::pin(timed(Phase::Table, self.open_by(&pack, shortcut))).await?;
-            Result::<_>::Ok(guesses)
+            Result::<_>::Ok(guesses.try_recv().unwrap_or_default())
         });
         Ok(try_join_all(Vec::from_iter(openings)).await?.concat())
     }
@@ -172,22 +175,23 @@ impl Store {
     /// bring their chunks in `range`.
     async fn find(
         &self,
-        (manifest, locations): (&Manifest, &Locations),
         runs: &[PlacedRun],
+        places: &[Option<Location>],
         range: &Range<u64>,
     ) -> Option<(ObjectKey, u64, Vec<Range<u64>>)> {
-        let (object, table_bytes, record) = match locations.of(manifest, &runs[0].run) {
+        let (object, table_bytes, record) = match places[0].clone() {
             Some(Location { object, table_bytes, .. }) => (object, table_bytes, None),
             None => {
                 let record = self.glance_at(&runs[0].run.pack).await?;
                 (record.object.clone(), record.table_bytes, Some(record))
             }
         };
-        let spans = runs.iter().filter(|it| it.run.repeat == 1).filter_map(|placed| {
+        let spans = runs.iter().zip(places).filter(|(it, _)| it.run.repeat == 1);
+        let spans = spans.filter_map(|(placed, place)| {
             let PlacedRun { start, run } = placed;
             let stored = match &record {
                 Some(record) => place_by_record(record, run)?,
-                None => locations.of(manifest, run)?.stored,
+                None => place.as_ref()?.stored.clone(),
             };
             let within = range.start.saturating_sub(*start)..range.end.min(placed.end()) - start;
             Some((estimate(&stored, run.bytes, within), ())).filter(|(span, ())| !span.is_empty())
@@ -206,28 +210,29 @@ impl Store {
 
     /// Opens a long manifest's pack, and brings its index and first pages into the cache with its table.
     pub(crate) async fn open_manifest(&self, pack: &Hash, locations: &Locations) -> Result<()> {
-        let shortcut = async {
-            let (object, table_bytes, object_bytes) = match locations.numbered(0) {
+        let (pack, place) = (*pack, locations.numbered(0));
+        let shortcut = |store: Self| async move {
+            let (object, table_bytes, object_bytes) = match place {
                 Some(it) => (it.object, it.table_bytes, it.stored.end.into()),
-                None => self
-                    .glance_at(pack)
+                None => store
+                    .glance_at(&pack)
                     .await
                     .map(|it| (it.object, it.table_bytes, it.object_bytes))?,
             };
             let range = 0..(u64::from(table_bytes) + MANIFEST_START_BYTES).min(object_bytes);
             let span = Span { object, object_bytes, range };
             let pieces =
-                timeout(PATIENCE, self.fetch_span(&span, Route::Cached)).await.ok()?.ok()?;
+                timeout(PATIENCE, store.fetch_span(&span, Route::Cached)).await.ok()?.ok()?;
             let start = bytes::Bytes::from(pieces.concat());
-            let table = Table::of_pack(*pack, &start)?;
+            let table = Table::of_pack(pack, &start)?;
             let reader = PackReader::of_object(&table, &start, &table.present());
             for (number, chunk) in reader.for_cache(Form::Plain).await {
                 let entry = &table.entries()[number as usize];
-                self.0.metrics.missed_bytes.inc_by(entry.plain_bytes.into());
-                self.0.reading.chunks.insert(entry.hash, chunk.ok()?);
+                store.0.metrics.missed_bytes.inc_by(entry.plain_bytes.into());
+                store.0.reading.chunks.insert(entry.hash, chunk.ok()?);
             }
-            Some(OpenPack::new(*pack, span.object, table))
+            Some(OpenPack::new(pack, span.object, table))
         };
-        timed(Phase::Table, self.open_by(pack, shortcut)).await.map(drop)
+        timed(Phase::Table, self.open_by(&pack, shortcut)).await.map(drop)
     }
 }

@@ -44,6 +44,7 @@ use quick_cache::sync::Cache;
 use tessera_cache::{Expected, MemoryCache};
 use tessera_chunking::Hash;
 use tessera_formats::{Frame, Index, Page};
+use tessera_runtime::Loader;
 use tessera_runtime::phase::inherit;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -78,8 +79,8 @@ pub(crate) struct Reading {
     /// What the cache can keep for readers who have yet to come to it.
     waiting_room_bytes: u64,
     read_ahead_bytes: u64,
-    pub(crate) indexes: Cache<Hash, Arc<Index>>,
-    pub(crate) pages: Cache<(Hash, u32), Arc<Page>>,
+    pub(crate) indexes: Loader<Hash, Arc<Index>>,
+    pub(crate) pages: Loader<(Hash, u32), Arc<Page>>,
 }
 
 impl Reading {
@@ -93,8 +94,8 @@ impl Reading {
             streams: Arc::default(),
             waiting_room_bytes: settings.cache_bytes / 2,
             read_ahead_bytes: settings.read_ahead_bytes,
-            indexes: Cache::new(descriptions),
-            pages: Cache::new(descriptions),
+            indexes: Cache::new(descriptions).into(),
+            pages: Cache::new(descriptions).into(),
         }
     }
 }

@@ -9,15 +9,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, pending, try_join_all};
+use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
-use tessera_runtime::phase::inherit;
+use tessera_runtime::apart;
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::fetch::Interest;
 use super::inspect::DEFERENCE;
@@ -157,16 +156,7 @@ async fn next_plan(
 }
 
 fn begin(store: &Store, unread: Vec<Unread>, pieces: Vec<Piece>) -> Step {
-    let task =
-        AbortOnDropHandle::new(tokio::spawn(inherit(take_step(store.clone(), unread, pieces))));
-    Box::pin(async {
-        match task.await {
-            Ok(bytes) => bytes,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down.
-            Err(_) => pending().await,
-        }
-    })
+    Box::pin(apart(take_step(store.clone(), unread, pieces)))
 }
 
 async fn take_step(store: Store, unread: Vec<Unread>, pieces: Vec<Piece>) -> Result<Vec<Bytes>> {

@@ -24,5 +24,6 @@ mod read_back;
 mod refusals;
 mod resuming;
 mod second_copies;
+mod standing_still;
 mod steered;
 mod unanswered;

@@ -1,10 +1,14 @@
-//! Which 404s an S3 bucket takes to mean that there is no such object.
+//! What an S3 bucket makes of its endpoints' answers, and how its calls take turns.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
+use std::pin::pin;
+use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::future::join_all;
+use futures::{TryStreamExt, poll};
 use tessera_objects::{Bucket, Error, Result, S3Bucket, S3Settings};
+use tokio::time::timeout;
 
 const NO_ROUTE: &str = "no route";
 const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
@@ -49,4 +53,14 @@ async fn a_proxys_plain_404_is_an_outage_and_no_absence() {
     let with_standby = bucket(endpoint(NO_ROUTE), endpoint(NO_SUCH_KEY));
     assert!(matches!(with_standby.get("a", 0..1).await, Err(Error::NotFound { .. })));
     with_standby.delete("a").await.unwrap();
+}
+
+#[tokio::test]
+async fn reads_that_nobody_polls_give_their_turns_back() {
+    let bucket = bucket(endpoint(NO_SUCH_KEY), None);
+    let reads = (0..S3Settings::default().max_reads).map(|_| bucket.get("a", 0..1));
+    let mut still = pin!(tokio::task::unconstrained(join_all(reads)));
+    assert!(poll!(&mut still).is_pending());
+    let other = timeout(Duration::from_secs(60), bucket.get("a", 0..1)).await;
+    assert!(matches!(other, Ok(Err(Error::NotFound { .. }))), "{other:?}");
 }
