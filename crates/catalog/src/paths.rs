@@ -100,7 +100,18 @@ impl Catalog {
         self.paths_or_keys(repository, self.refs_default_first(repository).await?, files).await
     }
 
-    /// The same, for a listing by which `token` may purge. It records what [`Self::find_twins`] will go by.
+    /// The same for the histories of these commits, whether or not a ref still leads to them.
+    pub async fn paths_in(
+        &self,
+        repository: RepositoryId,
+        heads: &[Head],
+        files: &[Sha256],
+    ) -> Result<Paths> {
+        let refs = heads.iter().map(|head| (RefName::Other(head.commit.to_string()), *head));
+        self.paths_from(repository, refs.collect(), files).await
+    }
+
+    /// [`Self::paths_of`], for a listing by which `token` may purge. It records what [`Self::find_twins`] will go by.
     pub async fn paths_to_show(
         &self,
         repository: RepositoryId,

@@ -6,6 +6,8 @@ use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_hub::upstream::{TakeoverRecords, Whereabouts};
 use tessera_hub::{Error as HubError, Hub, Result};
 use tessera_legacy::LegacyHub;
+use tessera_metadata::Key;
+use tessera_migration::{Control, HOME};
 use tessera_runtime::ErrorKind;
 use tessera_store::{RepositoryId, Store};
 
@@ -41,6 +43,11 @@ impl StoredRecords {
 impl TakeoverRecords for StoredRecords {
     async fn needs_upstream(&self) -> Result<bool> {
         Ok(Attachment::is_needed(self.store.metadata()).await?)
+    }
+
+    async fn was_started(&self) -> Result<bool> {
+        let control = self.store.metadata().get(&Key::<Control>::new(HOME)).await;
+        Ok(control.map_err(Error::from)?.is_some_and(|it| it.value.started.is_some()))
     }
 
     async fn legacy_id_of(&self, repository: &Repository) -> Result<Option<String>> {

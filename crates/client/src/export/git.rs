@@ -34,6 +34,11 @@ impl Refs {
         self.peeled.get(name).or(self.ids.get(name)).map(String::as_str)
     }
 
+    /// The commits that the refs stand at.
+    pub(super) fn commits(&self) -> BTreeSet<&str> {
+        self.ids.keys().filter_map(|name| self.commit(name)).collect()
+    }
+
     /// What makes `other` equal to these.
     pub(super) fn moves_from(&self, other: &Self) -> Vec<Move> {
         let id = |refs: &Self, name| refs.ids.get(name).map_or(NO_ID, String::as_str).to_owned();

@@ -1,10 +1,13 @@
 //! Writes a repository's branches, tags and large files to another server of git and Git LFS.
 //!
 //! Invariant (kept): a ref there is moved or deleted only from a commit that this hub has, and on condition
-//! that it still stands there. Large files go first, so no ref there names one that has yet to come.
+//! that it still stands there. Only a switched repository is written, since until then the legacy hub's refs
+//! are the only ones. The large files of the commits that are sent go first, so no ref there names one that
+//! has yet to come.
 //!
 //! It keeps nothing on disk. Each run sends what the other server lacks, so a second run resumes the first.
 
+mod checks;
 mod git;
 mod large_files;
 
@@ -17,7 +20,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use self::git::{Move, Refs};
+use self::checks::Standing;
+use self::git::Move;
 use crate::{Client, Error, Repository, Result, Settings};
 
 /// The other server may need so many stall timeouts to check what it has been sent.
@@ -47,6 +51,8 @@ pub struct Exported {
     pub sent_files: usize,
     /// The paths of the large files that this hub would not give, since they are blocked or have just been purged.
     pub withheld: Vec<String>,
+    /// Whether nothing was done, because the other server is the legacy hub and still has authority over it.
+    pub is_still_there: bool,
 }
 
 /// A repository on one of the two servers.
@@ -64,37 +70,59 @@ impl Client {
         let ours =
             Side { client: self.clone(), repository: repository.clone(), user: "tessera".into() };
         let theirs = Side::of(export, self.settings())?;
-        let wanted = ours.refs().await?;
-        let (found, is_new) = match theirs.refs().await {
+        let earlier = match ours.standing().await? {
+            Standing::Switched(state) => state,
+            Standing::NotSwitched(id) if theirs.is(&id).await? => {
+                return Ok(Exported { is_still_there: true, ..Exported::default() });
+            }
+            Standing::NotSwitched(_) => return Err(not_switched()),
+        };
+        // Theirs are read first, or this could undo an export that has overtaken it.
+        let found = match theirs.refs().await {
             Err(error) if error.status() == Some(404) => {
-                let made = theirs.client.create(&theirs.repository, true).await;
+                theirs.require_same_owner(&ours, &earlier).await?;
                 let advice = |error| {
                     Error::NotExported(format!("create it on the other server first: {error}"))
                 };
-                let is_new = made.map_err(advice)?;
-                (theirs.refs().await?, is_new)
+                theirs.client.create(&theirs.repository, true).await.map_err(advice)?;
+                theirs.refs().await?
             }
-            found => (found?, false),
+            found => found?,
         };
-        if theirs.is_public().await? && !ours.is_public().await? {
-            let advice = "it is private here, and anyone can read it on the other server. Make it private there";
-            return Err(Error::NotExported(advice.into()));
-        }
-        let moves = wanted.moves_from(&found);
-        // A server may begin a repository with a commit of its own.
-        if !(is_new || export.is_forced) {
-            self.require_known(repository, &found, &moves).await?;
+        let wanted = ours.refs().await?;
+        // This comes after the refs, which may have what was committed once it was hidden.
+        let Standing::Switched(state) = ours.standing().await? else { return Err(not_switched()) };
+        theirs.require_same_owner(&ours, &state).await?;
+        theirs.require_as_hidden(&ours, &state).await?;
+
+        let lasting = earlier.refs.intersection(&state.refs).map(String::as_str);
+        let unsent = BTreeSet::from_iter(lasting.filter(|it| !wanted.ids.contains_key(*it)));
+        let kept = Vec::from_iter(unsent.iter().filter(|it| found.ids.contains_key(**it)));
+        let mut moves = wanted.moves_from(&found);
+        let left = moves.extract_if(.., |it| kept.iter().any(|kept| overlap(kept, &it.name)));
+        let left = Vec::from_iter(left.map(|it| it.name));
+        if !export.is_forced {
+            theirs.require_known(&ours, &found, &moves).await?;
         }
         let mut done =
             Exported { refs: wanted.ids.len(), changed_refs: moves.len(), ..Exported::default() };
-        large_files::copy(&ours, &theirs, &mut done).await?;
+        large_files::copy(&ours, &theirs, &wanted, &mut done).await?;
         if !moves.is_empty() {
             theirs.push(&ours, &found, &moves).await?;
-            if let Some(Move { name, .. }) = wanted.moves_from(&theirs.refs().await?).first() {
+            let undone = wanted.moves_from(&theirs.refs().await?);
+            if let Some(Move { name, .. }) = undone.iter().find(|it| !left.contains(&it.name)) {
                 return Err(Error::NotExported(format!(
                     "the other server shows another {name} than it was sent"
                 )));
             }
+        }
+        let unsent = BTreeSet::from_iter(unsent.into_iter().chain(left.iter().map(String::as_str)));
+        if !unsent.is_empty() {
+            return Err(Error::NotExported(format!(
+                "all was sent but {}. Git cannot hold some names, such as `run/1` beside `run`: make a \
+                 ref of another name here, and delete the first",
+                Vec::from_iter(unsent).join(", ")
+            )));
         }
         Ok(done)
     }
@@ -114,28 +142,19 @@ impl Client {
         }
         Ok(all)
     }
+}
 
-    async fn require_known(
-        &self,
-        repository: &Repository,
-        found: &Refs,
-        moves: &[Move],
-    ) -> Result<()> {
-        let mut asked = BTreeSet::new();
-        for Move { name, .. } in moves {
-            let Some(commit) = found.commit(name).filter(|it| asked.insert(*it)) else { continue };
-            match self.resolve(repository, commit).await {
-                Err(error) if error.status() == Some(404) => {
-                    return Err(Error::NotExported(format!(
-                        "{name} is at {commit} on the other server, and this hub lacks that commit. Push it \
-                         here first, or drop it with --force"
-                    )));
-                }
-                resolved => drop(resolved?),
-            }
-        }
-        Ok(())
-    }
+fn not_switched() -> Error {
+    let advice =
+        "it has not switched, so the legacy hub still has all of it. Export it after its switch";
+    Error::NotExported(advice.into())
+}
+
+/// Whether git could keep only one of two refs, since it keeps each as a file.
+fn overlap(one: &str, other: &str) -> bool {
+    let is_in =
+        |inner: &str, outer| inner.strip_prefix(outer).is_some_and(|it| it.starts_with('/'));
+    one == other || is_in(one, other) || is_in(other, one)
 }
 
 #[tessera_runtime::boxed]
@@ -160,16 +179,8 @@ impl Side {
         Ok(Self { client: Client::new(settings)?, repository, user })
     }
 
-    /// Whether git can read it without a token.
-    async fn is_public(&self) -> Result<bool> {
-        let client = Client::new(Settings { token: None, ..self.client.settings().clone() })?;
-        match (Self { client, repository: self.repository.clone(), user: String::new() })
-            .refs()
-            .await
-        {
-            Err(error) if matches!(error.status(), Some(401 | 403 | 404)) => Ok(false),
-            listed => listed.map(|_| true),
-        }
+    fn api_url(&self, route: &[&str]) -> Url {
+        self.client.api_url(&self.repository, route)
     }
 
     /// The URL of one of git's routes.

@@ -4,6 +4,7 @@ mod browse;
 mod card;
 mod commit;
 mod detached_commit;
+mod export;
 mod identity;
 mod json;
 mod listing;
@@ -85,6 +86,8 @@ pub(crate) fn routes(gateway: &Shared) -> Router<Shared> {
             put(repositories::settings.layer(settings)).get(refs::default_branch),
         ),
         (api_paths("/duplicate"), post(repositories::duplicate)),
+        (api_paths("/export"), get(export::describe)),
+        (api_paths("/export/large-files"), post(export::large_files)),
         (api_paths("/auth-check"), get(identity::check_read)),
         (api_paths("/auth-check/write"), get(identity::check_write)),
     ] {

@@ -44,6 +44,9 @@ pub trait TakeoverRecords: Send + Sync {
     /// Whether a node without an upstream must not serve this store.
     async fn needs_upstream(&self) -> Result<bool>;
 
+    /// Whether a migration has ever been started.
+    async fn was_started(&self) -> Result<bool>;
+
     /// The upstream's id for a repository that came from it, even by a salvage.
     async fn legacy_id_of(&self, repository: &Repository) -> Result<Option<String>>;
 

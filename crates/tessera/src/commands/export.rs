@@ -81,7 +81,10 @@ pub(crate) async fn run(
 }
 
 fn describe(repository: &Repository, done: &Exported) -> String {
-    let Exported { refs, changed_refs, large_files, sent_files, withheld } = done;
+    let Exported { refs, changed_refs, large_files, sent_files, withheld, is_still_there } = done;
+    if *is_still_there {
+        return format!("{repository}: it has not switched, so that server has all of it already");
+    }
     let left_out = String::from_iter(
         withheld.iter().map(|path| format!("\n  left out, as blocked or purged: {path}")),
     );

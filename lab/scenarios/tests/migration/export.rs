@@ -1,20 +1,32 @@
 //! `tessera export`, and the way back to the legacy hub.
 
 use anyhow::{Result, ensure};
-use lab_cluster::{Lie, Node};
-use lab_driver::Protocol;
+use lab_cluster::{ADMIN_TOKEN, LEGACY_TOKEN, Lie, Node};
+use lab_driver::{Client, Protocol, Repository};
+use lab_scenarios::overtake;
+use serde_json::json;
+use tessera_chunking::Sha256;
 use tokio::process::Command;
 
 use crate::git::{Checkout, ID, switch_with_the_word, world_with_git};
 use crate::world::{
-    ADA, NOTE, Setup, ensure_file, ensure_head, ensure_refused, status, weights, write_note,
+    ADA, BOB, NOTE, Setup, World, ensure_file, ensure_head, ensure_refused, status, weights,
+    write_note,
 };
 
 async fn export(from: &Node, arguments: &[&str]) -> Result<String> {
+    export_with((ADA, ADA), from, arguments).await
+}
+
+async fn export_with(
+    (ours, theirs): (&str, &str),
+    from: &Node,
+    arguments: &[&str],
+) -> Result<String> {
     let mut command = Command::new(lab_cluster::binary("tessera")?);
     command.args(["export", "--attempts=1"]).args(arguments).env("TESSERA_URL", &from.url);
     let output =
-        command.env("TESSERA_TOKEN", ADA).env("TESSERA_EXPORT_TOKEN", ADA).output().await?;
+        command.env("TESSERA_TOKEN", ours).env("TESSERA_EXPORT_TOKEN", theirs).output().await?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(String::from_utf8(output.stdout)?)
 }
@@ -85,4 +97,108 @@ async fn an_export_does_not_publish_a_repository_that_was_hidden_since_its_switc
     write_note(&model, "secret").await?;
     ensure_refused(export(&world.gateway, &[ID, "--to", &to, "--force"]).await, &["private here"])?;
     ensure_file(&world.direct(ID), "main", NOTE, b"first").await
+}
+
+async fn squash(model: &Repository) -> Result<()> {
+    model.client().post(&model.api("super-squash/main"), &json!({ "message": "One" })).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_export_leaves_alone_a_repository_that_has_not_switched() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    let by_git = liar.tell(Lie::refuse(|_, path| path.contains(".git/"), 500, ""));
+    let said = export(&world.gateway, &["--all", "--to", &liar.url]).await?;
+    ensure!(said.contains("lab/code: it has not switched") && by_git.times() == 0, "{said}");
+    let elsewhere = format!("{}/ada/other", liar.url);
+    ensure_refused(export(&world.gateway, &[ID, "--to", &elsewhere]).await, &["has not switched"])
+}
+
+#[tokio::test]
+async fn an_export_names_a_branch_that_git_cannot_hold_and_does_not_delete_it() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let (model, direct, all) = (world.model(ID), world.direct(ID), ["--all", "--to", &liar.url]);
+    model.create_branch("run/1", "main").await?;
+    export(&world.gateway, &all).await?;
+    model.create_branch("run", "main").await?;
+    let head = write_note(&model, "sent").await?;
+    ensure_refused(export(&world.gateway, &all).await, &["but refs/heads/run, refs/heads/run/1"])?;
+    ensure_file(&direct, "run/1", NOTE, b"first").await?;
+    ensure_head(&direct, &head, "sent").await
+}
+
+#[tokio::test]
+async fn an_export_sends_the_files_of_its_commits_although_a_squash_overtakes_it() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let (model, all) = (world.model(ID), ["--all", "--to", &liar.url]);
+    model.push(Protocol::Xet, "main", "later.pt", weights(1)).await?;
+    let replace = async {
+        model.push(Protocol::Xet, "main", "later.pt", weights(2)).await?;
+        squash(&model).await
+    };
+    let gate = world.gateway.gates.close("export-before-files")?;
+    overtake(gate, export(&world.gateway, &all), replace).await?.0?;
+    ensure_file(&world.direct(ID), "main", "later.pt", &weights(1)).await
+}
+
+#[tokio::test]
+async fn an_export_gives_no_private_repository_to_a_namesake_of_its_owner() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    // The hub's Bob has never come to a gateway, and the operator takes the name for a free one.
+    let token = world.gateway.operator.run(&["token", "create", "bob", "--new-user"]).await?;
+    let secret = Client::new(&world.gateway.url).token(token.trim()).model("bob/secret");
+    secret.create(true).await?;
+    write_note(&secret, "secret").await?;
+    world.model("ada/own").create(true).await?;
+
+    let (operators, all) = ((ADMIN_TOKEN, LEGACY_TOKEN), ["--all", "--to", &liar.url]);
+    let refused = export_with(operators, &world.gateway, &all).await;
+    ensure_refused(refused, &["2 were exported", "bob/secret", "somebody else"])?;
+    let there = Client::new(&world.legacy.url).token(BOB).model("bob/secret");
+    ensure!(status(there.info("main").await) == 404);
+
+    let to = format!("{}/bob/secret", liar.url);
+    export_with((token.trim(), BOB), &world.gateway, &["bob/secret", "--to", &to]).await?;
+    ensure_file(&there, "main", NOTE, b"secret").await?;
+    world.gateway.operator.run(&["token", "create", "bob", "--same-accounts"]).await?;
+    export_with(operators, &world.gateway, &all).await.map(drop)
+}
+
+#[tokio::test]
+async fn an_export_does_not_take_a_repository_that_refuses_git_for_a_private_one() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let model = world.model(ID);
+    let hiding = model.client().request(reqwest::Method::PUT, &model.api("settings"));
+    hiding.json(&json!({ "private": true })).send().await?.error_for_status()?;
+    write_note(&model, "secret").await?;
+    // The export's own request for the refs comes first, and a stranger's follows.
+    let is_listing = |_: &_, path: &str| path.ends_with("/info/refs");
+    let _first = liar.tell(Lie::late(std::time::Duration::ZERO).only(is_listing).once());
+    let _gated = liar.tell(Lie::refuse(is_listing, 401, "GatedRepo").once());
+    ensure_refused(export(&world.gateway, &["--all", "--to", &liar.url]).await, &["private here"])?;
+    ensure_file(&world.direct(ID), "main", NOTE, b"first").await
+}
+
+#[tokio::test]
+async fn an_export_is_resumed_sends_parts_and_leaves_out_a_blocked_file() -> Result<()> {
+    let legacy = &["--git", "--multipart-threshold=1MB", "--part-size=500KB"];
+    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    world.old_model(ID).await?;
+    switch_with_the_word(&world).await?;
+    let (model, to) = (world.model("ada/new"), format!("{}/ada/new", liar.url));
+    model.create(false).await?;
+    model.push(Protocol::Xet, "main", "leaked.pt", weights(1)).await?;
+    model.push(Protocol::Xet, "main", "large.pt", weights(2)).await?;
+    world.gateway.operator.run(&["block", "add", &Sha256::of(&weights(1)).to_string()]).await?;
+
+    let outage = liar.tell(Lie::refuse(|_, path| path.ends_with("/objects/batch"), 503, ""));
+    ensure!(export(&world.gateway, &["ada/new", "--to", &to]).await.is_err());
+    outage.end();
+    let said = export(&world.gateway, &["ada/new", "--to", &to]).await?;
+    ensure!(said.contains("left out, as blocked or purged: leaked.pt"), "{said}");
+    ensure_file(&world.direct("ada/new"), "main", "large.pt", &weights(2)).await
 }

@@ -1,0 +1,81 @@
+//! What `tessera export` must know of a repository, and git does not say.
+
+use tessera_accounts::{Access, Caller, Origin};
+use tessera_catalog::{Error as CatalogError, GitId, RefName, RepositoryName};
+use tessera_chunking::Sha256;
+use tessera_runtime::fault;
+
+use crate::access::origin_of;
+use crate::{Hub, Page, Result, hold};
+
+/// How many roots are looked at for one page of large files.
+const PAGE_ROOTS: usize = 1000;
+
+/// Whether a repository is ours to export, and to whom.
+pub enum Exportable {
+    /// The legacy hub has authority over it, and knows it by this `_id`.
+    NotSwitched(String),
+    /// It is ours.
+    Switched {
+        /// Whether only its owners may read it.
+        is_private: bool,
+        /// Whether its owner's name may mean somebody else on the legacy hub.
+        may_have_namesake: bool,
+        /// All its branches and tags, even those that git cannot hold.
+        refs: Vec<RefName>,
+    },
+}
+
+#[tessera_runtime::boxed]
+impl Hub {
+    /// Only a writer is told of a switched repository.
+    pub async fn exportable(&self, caller: &Caller, name: &RepositoryName) -> Result<Exportable> {
+        let authority = self.open(caller, name, Access::Read).await?.record.authority;
+        if let Some(id) = authority.legacy_id().filter(|_| !authority.is_switched()) {
+            return Ok(Exportable::NotSwitched(id.to_owned()));
+        }
+        let repository = self.open_history(caller, name, Access::Write).await?;
+        let has_had_upstream = match &self.takeover_records {
+            Some(records) => hold(|| records.was_started()).await?,
+            None => false,
+        };
+        let may_have_namesake = has_had_upstream
+            && origin_of(&repository) != Origin::Legacy
+            && !hold(|| self.accounts.is_the_hubs(name.owner())).await?;
+        let refs = hold(|| self.catalog.refs(repository.id)).await?.into_iter().map(|it| it.0);
+        let refs = refs.filter(|it| !matches!(it, RefName::Other(_))).collect();
+        Ok(Exportable::Switched { is_private: repository.private, may_have_namesake, refs })
+    }
+
+    /// The stored large files in the histories of these commits, wherever the refs stand now, each with
+    /// its size and a path.
+    pub async fn large_files_in(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        commits: &[GitId],
+        after: Option<Sha256>,
+    ) -> Result<Page<(Sha256, u64, String)>> {
+        let repository = self.open_history(caller, name, Access::Write).await?;
+        fault::gate("export-before-files").await;
+        let (catalog, id) = (&self.catalog, repository.id);
+        let read = || async {
+            let mut heads = Vec::new();
+            for (asked, found) in commits.iter().zip(catalog.commits_of_git(id, commits).await?) {
+                let missing = || CatalogError::RevisionNotFound(asked.to_string());
+                let (commit, record) = found.ok_or_else(missing)?;
+                heads.push(record.head(commit));
+            }
+            let mut roots = self.store.list_roots(id, after.as_ref(), PAGE_ROOTS).await?;
+            let next = roots.last().filter(|_| roots.len() == PAGE_ROOTS);
+            let next = next.map(|(last, _)| last.to_string());
+            roots.retain(|(_, root)| !root.inline);
+            let hashes = Vec::from_iter(roots.iter().map(|it| it.0));
+            let mut paths = catalog.paths_in(id, &heads, &hashes).await?;
+            let files = (roots.into_iter())
+                .filter_map(|(sha256, root)| Some((sha256, root.size, paths.remove(&sha256)?.1)));
+            Result::<_>::Ok(Page { items: files.collect(), next })
+        };
+        self.fail_if_deleted(&repository, hold(read).await).await
+    }
+}
