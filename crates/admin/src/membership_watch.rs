@@ -163,6 +163,10 @@ impl Admin {
             }
             sleep(POLL + PAUSE_PER_NODE * self.members().all.len() as u32).await;
         }
+        while let Err(error) = self.catalog.finish_upgrade().await {
+            tracing::warn!(%error, "the upgrade of the repositories has not finished yet");
+            sleep(OWNER_CHECK).await;
+        }
     }
 
     /// Reads the heartbeats, and publishes the list if that changes it or `takes_over`.

@@ -24,8 +24,8 @@ use tokio::time::Instant;
 use crate::commit_priority::Race;
 use crate::git::{InGit, Receipt, Tip};
 use crate::{
-    Catalog, Commit, CommitId, Edit, Error, File, Head, MAX_ATTEMPTS, Rebase, RefName, Repository,
-    Result, Tree, check_git_path, check_path,
+    Arrival, Catalog, Commit, CommitId, Edit, Error, File, Head, MAX_ATTEMPTS, Rebase, RefName,
+    Repository, Result, Tree, check_git_path, check_path,
 };
 
 /// How many roots are held in memory at a time.
@@ -97,9 +97,10 @@ impl Catalog {
         let race = Race::new(self, repository.id, proposal);
         for attempt in 1..=MAX_ATTEMPTS {
             let began = Instant::now();
-            let ((standing, first, claim), knows_git) = tokio::try_join!(biased;
+            let ((standing, first, claim), knows_git, arrival) = tokio::try_join!(biased;
                 self.standing_with(repository, proposal, &first_files),
                 self.metadata.has_format(FormatLevel::FIVE).err_into(),
+                self.recordable(Arrival::Made),
             )?;
             let (parent, version, tip) = match standing {
                 Standing::Landed(head) => return Ok(head),
@@ -170,6 +171,7 @@ impl Catalog {
                 authors: vec![proposal.author.clone()],
                 date: Timestamp::now(),
                 merge: None,
+                arrival,
             };
             let mut own = conditions;
             let id = git.as_ref().map_or(proposal.id, |(draft, parents)| {

@@ -10,9 +10,9 @@ use tessera_metadata::{Transaction, Version};
 use tessera_runtime::{charge, fault};
 use tessera_store::RepositoryId;
 
-use crate::tag_message::key;
+use crate::tag_message::{Event, key};
 use crate::tree::is_half_full;
-use crate::{Catalog, Error, Head, MAX_ATTEMPTS, Ref, RefName, Result, TagMessage};
+use crate::{Catalog, Error, GitId, Head, MAX_ATTEMPTS, Ref, RefName, Result, TagMessage};
 
 /// A message may have 128 KiB.
 const TAGS_AT_ONCE: usize = 16;
@@ -27,6 +27,16 @@ pub struct CopiedRefs {
     pub heads: Vec<(RefName, Head)>,
     pub(crate) versioned: Vec<(RefName, Head, Version)>,
     messages: Vec<(String, TagMessage)>,
+}
+
+impl CopiedRefs {
+    /// The objects of the annotated tags that git has pushed.
+    pub(crate) fn pushed_tags(&self) -> impl Iterator<Item = GitId> {
+        self.messages.iter().filter_map(|(_, message)| match message.event {
+            Event::Pushed(object) => Some(object),
+            _ => None,
+        })
+    }
 }
 
 #[tessera_runtime::boxed]

@@ -14,7 +14,7 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::{Timestamp, charge};
 use tessera_store::RepositoryId;
 
-use crate::{Catalog, CommitId, Error, Head, Result, TreeId};
+use crate::{Arrival, Catalog, CommitId, Error, Head, Result, TreeId};
 
 /// One version of a repository. A commit never changes, except that `migrate verify` may correct
 /// the order in [`Self::merge`], or the tree of a commit that the legacy hub had listed wrongly.
@@ -33,10 +33,12 @@ pub struct Commit {
     pub message: String,
     /// Users' names.
     pub authors: Vec<String>,
-    /// When it was made.
+    /// When it was made, as its maker says. Decisions go by [`Self::arrival`].
     pub date: Timestamp,
     /// Its history, if that is not simply itself and then its parent's.
     pub merge: Option<Merge>,
+    /// How and when it came here.
+    pub arrival: Arrival,
 }
 
 /// What follows a merge in its history: the commits of each run, and then the history of `rest`.
@@ -122,7 +124,12 @@ impl Commit {
 
     /// What a ref to this commit holds.
     pub fn head(&self, id: CommitId) -> Head {
-        Head { commit: id, height: self.height, tree: self.tree, date: self.date }
+        let date = match self.arrival {
+            // Zero would say that it is unknown.
+            Arrival::Pushed(at) => self.date.min(at).max(Timestamp(1)),
+            _ => self.date,
+        };
+        Head { commit: id, height: self.height, tree: self.tree, date }
     }
 
     /// Some of its ancestors, from which all the others can be reached in the same way.

@@ -54,8 +54,22 @@ impl Catalog {
         to: RepositoryId,
         commits: &[Key<Commit>],
     ) -> Result<()> {
+        self.copy_history_of(from, to, commits, None).await
+    }
+
+    /// The same, but of git's objects only those that these refs reach, if any are given.
+    pub async fn copy_history_of(
+        &self,
+        from: RepositoryId,
+        to: RepositoryId,
+        commits: &[Key<Commit>],
+        only: Option<&crate::CopiedRefs>,
+    ) -> Result<()> {
         self.copy_tables(Fate::Copied, &Transaction::new(to.partition()), from, to).await?;
-        self.copy_git_records(from, to).await?;
+        match only {
+            Some(refs) => self.copy_reached_git_records((from, to), refs, commits).await?,
+            None => self.copy_git_records(from, to).await?,
+        }
         self.copy_table::<Node>(from, to, |_| true).await?;
         self.copy_table::<Commit>(from, to, |key| commits.binary_search(key).is_ok()).await
     }

@@ -9,12 +9,14 @@
 //! mutable in one call. The catalog knows nothing of who is asking, and never reads an object.
 
 mod alias;
+mod arrival;
 mod check;
 mod commit;
 mod commit_priority;
 mod copied_refs;
 mod corrupt_partials;
 mod downloaded;
+mod dropped;
 mod error;
 mod first_release;
 mod git;
@@ -51,6 +53,7 @@ mod squash;
 mod tag_message;
 mod tree;
 mod undelete;
+mod upgrade;
 
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
@@ -62,6 +65,7 @@ use tessera_runtime::{KeyedMutex, Loader};
 use tessera_store::{RepositoryId, Store};
 
 pub use alias::{Alias, AliasState, Case, StoredAliases};
+pub use arrival::Arrival;
 pub use check::Flaw;
 pub use commit::{Change, Proposal};
 pub use copied_refs::CopiedRefs;
@@ -84,7 +88,7 @@ pub use listed_refs::SinceListing;
 pub use locate::{Located, Snapshot, XetFile};
 pub use memos::{Board, Subject, Topic};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};
-pub use outdated::{Outdated, OutdatedFile, Sought};
+pub use outdated::{DeletedHead, Outdated, OutdatedFile, Sought};
 pub use paths::{IndexedFromStart, Twin};
 pub use pending::Pending;
 pub use pointer::PointerLength;
@@ -105,7 +109,7 @@ pub use undelete::Deleted;
 const MAX_ATTEMPTS: u32 = 32;
 
 const NODE_CACHE_BYTES: u64 = 64 << 20;
-const DROPPED_CACHE_BYTES: u64 = 32 << 20;
+const REACHED_CACHE_BYTES: u64 = 96 << 20;
 
 /// The size of each cache of small things.
 const CACHED_ITEMS: usize = 100_000;
@@ -124,8 +128,8 @@ struct Memory {
     nodes: tree::NodeCache,
     git: git::recent::RecentCache,
     heads: Cache<(RepositoryId, Option<Version>, CommitId), Head>,
-    /// The commits that squashes have dropped, in order.
-    dropped: Loader<(RepositoryId, Version), Arc<[CommitId]>, squash::ByCommits>,
+    /// What the refs of squashed repositories reach.
+    reached: Loader<dropped::Moment, Arc<Reached>, dropped::ByBytes>,
     recent_commits: Cache<(RepositoryId, CommitId), Arc<RecentCommit>>,
     names: Cache<RepositoryId, RepositoryName>,
     conventions: Loader<(RepositoryId, Option<Version>), Conventions>,
@@ -142,6 +146,7 @@ struct Memory {
     /// Memos that the metadata has not taken.
     unshared_memos: Cache<Subject, memos::Memo>,
     memo_writes: memos::Writes,
+    upgraded_at: OnceLock<tessera_runtime::Timestamp>,
     turns: KeyedMutex<(RepositoryId, RefName)>,
 }
 
@@ -155,7 +160,7 @@ impl Catalog {
             git: Default::default(),
             heads: Cache::new(CACHED_ITEMS),
             // With so few expected items it has one shard, and the longest history fits.
-            dropped: Cache::with_weighter(32, DROPPED_CACHE_BYTES, squash::ByCommits).into(),
+            reached: Cache::with_weighter(32, REACHED_CACHE_BYTES, dropped::ByBytes).into(),
             recent_commits: Cache::new(CACHED_ITEMS),
             names: Cache::new(CACHED_ITEMS),
             conventions: Cache::new(CACHED_ITEMS).into(),
@@ -166,6 +171,7 @@ impl Catalog {
             downloaded: Cache::new(CACHED_ITEMS),
             unshared_memos: Cache::new(CACHED_ITEMS),
             memo_writes: memos::Writes::default(),
+            upgraded_at: OnceLock::new(),
             turns: KeyedMutex::default(),
         };
         Self {

@@ -245,12 +245,7 @@ impl Catalog {
     }
 
     pub(crate) async fn unnamed_heads(&self, repository: RepositoryId) -> Result<Heads> {
-        Ok(self
-            .deleted_heads(repository)
-            .await?
-            .into_iter()
-            .map(|(head, _)| (None, head))
-            .collect())
+        Ok(self.deleted_heads(repository).await?.into_iter().map(|head| (None, head)).collect())
     }
 }
 

@@ -9,9 +9,9 @@ use tessera_metadata::{Key, Keys, MAX_OPERATIONS, Version};
 use tessera_store::{BlocklistChanged, FileId, Purged, Purges, RepositoryId, Root};
 use tokio::time::Instant;
 
+use crate::dropped::MayHaveDropped;
 use crate::guide::Guess;
 use crate::keys::head_at;
-use crate::squash::MayHaveDropped;
 use crate::{
     Catalog, Commit, CommitId, DEFAULT_BRANCH, Error, Head, MAX_ATTEMPTS, RefName, Repository,
     RepositoryName, Result,

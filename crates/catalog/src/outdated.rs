@@ -17,11 +17,12 @@ use tessera_runtime::{Timestamp, charge};
 use tessera_store::{RepositoryId, UploadedAgain};
 
 use crate::tree::NodeId;
-use crate::{Catalog, Commit, CommitId, Head, HistoryCursor, RefName, Result, Retention, TreeId};
+use crate::{
+    Arrival, Catalog, Commit, CommitId, Head, HistoryCursor, RefName, Result, Retention, TreeId,
+};
 
 /// About what a search keeps for each commit, or for each file apart from its path.
 const ITEM_BYTES: usize = 256;
-const HEADS_AT_ONCE: usize = 100;
 
 /// A large file that a prune takes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,11 +53,13 @@ pub struct Sought {
     pub uploaded_before: Option<Timestamp>,
 }
 
-/// The files that a branch had when it was deleted. No commit's date says until when it had them.
+/// A head that a branch has left, and when it last did. Every move writes one, but for a commit that is
+/// [made here](Arrival::Made), whose own record says the same.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct DeletedHead {
+pub struct DeletedHead {
     tree: TreeId,
     at: Timestamp,
+    is_passed: bool,
 }
 
 impl Record for DeletedHead {
@@ -69,9 +72,16 @@ impl DeletedHead {
         repository.key().with(head.commit.to_string())
     }
 
+    /// For a branch that is deleted, squashed or forced.
     pub(crate) fn note(transaction: &mut Transaction, repository: RepositoryId, head: Head) {
-        let key = Self::key(repository, head);
-        transaction.put(&key, &Self { tree: head.tree, at: Timestamp::now() });
+        let record = Self { tree: head.tree, at: Timestamp::now(), is_passed: false };
+        transaction.put(&Self::key(repository, head), &record);
+    }
+
+    /// For a branch that moves on to a descendant, or follows the legacy hub's.
+    pub fn note_passed(transaction: &mut Transaction, repository: RepositoryId, head: Head) {
+        let record = Self { tree: head.tree, at: Timestamp::now(), is_passed: true };
+        transaction.put(&Self::key(repository, head), &record);
     }
 }
 
@@ -86,7 +96,9 @@ pub struct Outdated {
     retention: Retention,
     uploaded_before: Timestamp,
     /// The commits that there were at first. Any later one is kept.
-    commits: BTreeMap<CommitId, Head>,
+    commits: BTreeSet<CommitId>,
+    /// The trees of those whose arrival is known, each with a time before which it was not committed.
+    committed: Vec<(Timestamp, TreeId)>,
     /// Where branches stood when their last commits were searched.
     searched_heads: BTreeSet<CommitId>,
     searched_nodes: BTreeSet<NodeId>,
@@ -99,16 +111,14 @@ impl Outdated {
 
 #[tessera_runtime::boxed]
 impl Catalog {
-    /// Where branches stood when they were deleted or squashed.
-    pub(crate) async fn deleted_heads(
-        &self,
-        repository: RepositoryId,
-    ) -> Result<Vec<(CommitId, TreeId)>> {
+    /// Where branches stood when they were deleted, squashed or forced.
+    pub(crate) async fn deleted_heads(&self, repository: RepositoryId) -> Result<Vec<CommitId>> {
         let (mut records, mut heads) =
             (self.metadata.scan_all(repository.key::<DeletedHead>()), Vec::new());
         while let Some((key, head)) = records.try_next().await? {
-            let id = String::from_utf8_lossy(&key.suffix()[size_of::<RepositoryId>()..]).parse()?;
-            heads.push((id, head.value.tree));
+            let id: CommitId =
+                String::from_utf8_lossy(&key.suffix()[size_of::<RepositoryId>()..]).parse()?;
+            heads.extend((!head.value.is_passed).then_some(id));
         }
         Ok(heads)
     }
@@ -124,14 +134,18 @@ impl Catalog {
             (history.unwrap_or_default(), uploaded_before.unwrap_or_default());
         let (mut scan, mut commits) =
             (self.metadata.scan_all(repository.key::<Commit>()), BTreeMap::new());
-        let mut followed = BTreeSet::new();
+        let (mut committed, mut just_pushed) = (Vec::new(), Vec::new());
         while let Some((key, commit)) = scan.try_next().await? {
             charge(ITEM_BYTES).await;
-            let id = Commit::id_in(&key);
-            followed.extend(commit.value.ancestors());
-            commits.insert(id, (commit.value.head(id), commit.value.parent));
+            let (id, commit) = (Commit::id_in(&key), commit.value);
+            // A commit that was made before an upload, and came after it, may be another's.
+            committed.extend(commit.arrived_at().map(|at| (at.min(commit.date), commit.tree)));
+            if matches!(commit.arrival, Arrival::Pushed(at) if at.age() < Outdated::RESPITE) {
+                just_pushed.push(commit.head(id));
+            }
+            commits.insert(id, (commit.head(id), commit.parent, commit.arrived_at()));
         }
-        let mut naming = Vec::from_iter(commits.values().map(|(head, _)| *head));
+        let mut naming = Vec::from_iter(commits.values().map(|(head, ..)| *head));
         if only_reached {
             let refs = self.refs(repository).await?;
             let reached = self.reached_commits(repository, &refs).await?;
@@ -176,52 +190,50 @@ impl Catalog {
             repository,
             retention,
             uploaded_before,
-            commits: commits.iter().map(|(id, (head, _))| (*id, *head)).collect(),
+            commits: commits.keys().copied().collect(),
+            committed,
             searched_heads: BTreeSet::new(),
             searched_nodes: BTreeSet::new(),
         };
-        for (head, parent) in commits.values().filter(|(head, _)| retention.is_recent(head.date)) {
-            self.spare(&mut outdated, head.tree).await?;
-            // The branch had the parent's files until this commit was made.
-            if let Some((parent, _)) = parent.and_then(|parent| commits.get(&parent)) {
-                self.spare(&mut outdated, parent.tree).await?;
+        if retention.keep_days.is_some() {
+            let upgraded_at = self.upgraded_at().await?;
+            for (head, parent, arrived_at) in commits.values() {
+                if retention.is_recent(arrived_at.unwrap_or(upgraded_at)) {
+                    self.spare(&mut outdated, head.tree).await?;
+                    // The branch had the parent's files until this commit was made.
+                    if let Some((parent, ..)) = parent.and_then(|parent| commits.get(&parent)) {
+                        self.spare(&mut outdated, parent.tree).await?;
+                    }
+                }
             }
         }
-        if retention.keep_days.is_some() {
-            commits.retain(|id, _| !followed.contains(id));
-            let ends = commits.into_values().map(|(head, _)| head).collect();
-            self.date_unrecorded_deletions(repository, ends).await?;
-        }
+        self.spare_running_pushes(&mut outdated, just_pushed).await?;
         self.spare_held(outdated).await
     }
 
-    /// Of the `ends` of lines of history, one that no ref names has lost its branch. If nothing says when, as
-    /// on the legacy hub or under an earlier release, it counts from now.
-    async fn date_unrecorded_deletions(
+    /// A push stores its commits before it moves a ref. Of those that were `just_pushed`, this spares the ones
+    /// that no ref has led to yet.
+    async fn spare_running_pushes(
         &self,
-        repository: RepositoryId,
-        mut ends: Vec<Head>,
+        outdated: &mut Outdated,
+        just_pushed: Vec<Head>,
     ) -> Result<()> {
-        let named = BTreeSet::from_iter(self.refs(repository).await?.iter().map(|it| it.1.commit));
-        ends.retain(|head| !named.contains(&head.commit));
-        for some in ends.chunks(HEADS_AT_ONCE) {
-            let keys = Vec::from_iter(some.iter().map(|head| DeletedHead::key(repository, *head)));
-            let mut transaction = Transaction::new(repository.partition());
-            for (head, known) in some.iter().zip(self.metadata.get_many(&keys).await?) {
-                if known.is_none() {
-                    DeletedHead::note(&mut transaction, repository, *head);
-                }
-            }
-            if !transaction.is_empty() {
-                self.commit_while_alive(repository, transaction).await?;
-            }
+        if just_pushed.is_empty() {
+            return Ok(());
+        }
+        let refs = self.refs(outdated.repository).await?.into_iter().map(|(_, head)| head.commit);
+        let heads = refs.chain(self.deleted_heads(outdated.repository).await?);
+        let reached = self.reached_from(outdated.repository, heads.map(|it| ((), it)).collect());
+        let reached = reached.await?;
+        for head in just_pushed.into_iter().filter(|it| !reached.contains_key(&it.commit)) {
+            self.spare(outdated, head.tree).await?;
         }
         Ok(())
     }
 
     /// Takes out the files that were lately uploaded again, and that no commit has named since.
     async fn spare_uploaded(&self, outdated: &mut Outdated) -> Result<()> {
-        let Outdated { repository, files, commits, uploaded_before, .. } = outdated;
+        let Outdated { repository, files, committed, uploaded_before, .. } = outdated;
         let (mut uploads, mut waiting) =
             (self.metadata.scan_all(repository.key::<UploadedAgain>()), BTreeMap::new());
         while let Some((_, upload)) = uploads.try_next().await? {
@@ -235,13 +247,13 @@ impl Catalog {
             }
         }
         let Some(&first) = waiting.values().min() else { return Ok(()) };
-        let mut later = Vec::from_iter(commits.values().filter(|head| head.date >= first));
-        later.sort_by_key(|head| head.date);
+        let mut later = Vec::from_iter(committed.iter().copied().filter(|it| it.0 >= first));
+        later.sort_by_key(|(date, _)| *date);
         let mut seen = BTreeSet::new();
-        for head in later.into_iter().rev() {
-            let tree = self.tree(*repository, head.tree);
+        for (date, tree) in later.into_iter().rev() {
+            let tree = self.tree(*repository, tree);
             tree.visit_unseen(&mut seen, usize::MAX, |_, file| {
-                if waiting.get(&file.sha256).is_some_and(|at| *at <= head.date) {
+                if waiting.get(&file.sha256).is_some_and(|at| *at <= date) {
                     waiting.remove(&file.sha256);
                 }
             })
@@ -251,7 +263,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// Takes out the files that the refs and their kept commits hold now, those of lately deleted branches,
+    /// Takes out the files that the refs and their kept commits hold now, those of the heads that branches have lately left,
     /// and those that wait for a commit.
     pub async fn spare_held(&self, mut outdated: Outdated) -> Result<Outdated> {
         for (name, head) in self.refs(outdated.repository).await? {
@@ -280,7 +292,7 @@ impl Catalog {
     async fn spare_new_commits(&self, outdated: &mut Outdated) -> Result<()> {
         let mut commits = self.metadata.scan_all(outdated.repository.key::<Commit>());
         while let Some((key, commit)) = commits.try_next().await? {
-            if !outdated.commits.contains_key(&Commit::id_in(&key)) {
+            if !outdated.commits.contains(&Commit::id_in(&key)) {
                 self.spare(outdated, commit.value.tree).await?;
             }
         }
@@ -295,8 +307,7 @@ impl Catalog {
         {
             let page;
             (page, place) = self.history(outdated.repository, from, 1).await?;
-            let kept =
-                page.first().filter(|(id, _)| left > 0 || !outdated.commits.contains_key(id));
+            let kept = page.first().filter(|(id, _)| left > 0 || !outdated.commits.contains(id));
             let Some((_, commit)) = kept else { break };
             self.spare(outdated, commit.tree).await?;
             left = left.saturating_sub(1);

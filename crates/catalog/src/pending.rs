@@ -105,6 +105,7 @@ impl Catalog {
         let finish = |transaction: &mut Transaction, record: &mut RepositoryRecord| {
             transaction.delete(&id.key::<Pending>());
             record.taken_from = source.as_source();
+            record.was_squashed = source.was_squashed;
         };
         self.create_with(name, id, private, finish).await
     }

@@ -12,7 +12,7 @@ use crate::tree::NodeId;
 use crate::{Catalog, Commit, CommitId, File, Head, RefName, Result, TreeId};
 
 /// What some refs of a repository have reached.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Reached {
     /// The files of those commits.
     pub files: BTreeSet<Sha256>,
@@ -21,6 +21,15 @@ pub struct Reached {
 }
 
 impl Reached {
+    pub(crate) fn has_commit(&self, id: CommitId) -> bool {
+        self.commits.contains(&id)
+    }
+
+    /// About how much memory it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        (self.files.len() + self.commits.len() + self.nodes.len()) * 3 * size_of::<Sha256>() / 2
+    }
+
     /// The keys of the commits, for [`Catalog::copy_history`].
     pub fn commits(&self, repository: RepositoryId) -> Vec<Key<Commit>> {
         self.commits.iter().map(|id| Commit::key(repository, *id)).collect()
@@ -83,7 +92,7 @@ impl Catalog {
     }
 
     /// The commits are scanned, since to follow their parents would take a round trip for each.
-    pub(crate) async fn graph(&self, repository: RepositoryId) -> Result<Graph> {
+    async fn graph(&self, repository: RepositoryId) -> Result<Graph> {
         let commits = self.metadata.scan_all(repository.key::<Commit>()).map_ok(|(key, commit)| {
             (Commit::id_in(&key), (commit.value.tree, Vec::from_iter(commit.value.ancestors())))
         });
@@ -92,11 +101,11 @@ impl Catalog {
 }
 
 /// Commits, each with its tree and its [ancestors](Commit::ancestors).
-pub(crate) struct Graph(BTreeMap<CommitId, (TreeId, Vec<CommitId>)>);
+struct Graph(BTreeMap<CommitId, (TreeId, Vec<CommitId>)>);
 
 impl Graph {
     /// Takes out the commits that `starts` reach, each with the label of the first that does.
-    pub(crate) fn take_reached<L: Copy>(
+    fn take_reached<L: Copy>(
         &mut self,
         starts: impl IntoIterator<Item = (L, CommitId)>,
     ) -> BTreeMap<CommitId, (L, TreeId)> {
@@ -111,18 +120,5 @@ impl Graph {
             }
         }
         reached
-    }
-
-    /// These commits, and all that descend from them here.
-    pub(crate) fn with_descendants(&self, mut to_visit: Vec<CommitId>) -> BTreeSet<CommitId> {
-        let (mut children, mut found) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-        for (id, (_, ancestors)) in &self.0 {
-            ancestors.iter().for_each(|it| children.entry(*it).or_default().push(*id));
-        }
-        while let Some(id) = to_visit.pop() {
-            found.insert(id);
-            to_visit.extend(children.remove(&id).unwrap_or_default());
-        }
-        found
     }
 }

@@ -3,14 +3,16 @@
 //! Invariant (fresh): a deleted ref leaves a tombstone, so that a lost attempt to create it cannot
 //! land later and bring it back.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{CommitPriority, Prunes, RepositoryId, Retired};
 
+use crate::dropped::MayHaveDropped;
 use crate::outdated::DeletedHead;
-use crate::squash::MayHaveDropped;
 use crate::{
     Catalog, CommitId, Conventions, Error, FileAdded, MAX_ATTEMPTS, RefName, Repository, Result,
     TagMessage, TreeId,
@@ -25,8 +27,18 @@ pub struct Head {
     pub height: u64,
     /// Its files.
     pub tree: TreeId,
-    /// When it was made.
+    /// The date that it bears, but none after its push. The legacy hub and earlier releases have passed on any.
     pub date: Timestamp,
+}
+
+impl Head {
+    /// Clocks may differ by so much.
+    const MOST_AHEAD: Duration = Duration::from_secs(60);
+
+    /// Its date, unless that has yet to come.
+    pub fn credible_date(&self) -> Option<Timestamp> {
+        Some(self.date).filter(|it| *it <= Timestamp::now() + Self::MOST_AHEAD)
+    }
 }
 
 /// The record of a branch or tag. `None` is a tombstone.
@@ -108,7 +120,7 @@ impl Catalog {
         self.toggle_ref(repository, name, Some(head), message).await
     }
 
-    /// Deletes a branch or tag. Its commits stay, and can still be read by their ids.
+    /// Deletes a branch or tag. Its commits stay, and can still be read by their ids until a squash.
     pub async fn delete_ref(&self, repository: &Repository, name: &RefName) -> Result<()> {
         if !name.fits_a_key() {
             return Err(Error::RevisionNotFound(name.short().to_owned()));

@@ -71,6 +71,7 @@ impl Catalog {
         let theirs = fenced.as_on_the_hub();
         let inherit = |transaction: &mut Transaction, record: &mut RepositoryRecord| {
             record.created_at = fenced.created_at;
+            record.was_squashed = fenced.was_squashed;
             record.on_the_hub =
                 theirs.authority.legacy_id().map(|id| (theirs.name.clone(), id.to_owned()).into());
             // Under another owner it counts as made here, and only that owner's people have rights in it.

@@ -103,6 +103,8 @@ pub struct RepositoryRecord {
     /// The legacy hub's name for the private repository whose files it began with, if it is a duplicate or has
     /// changed its owner. A legacy token that is untried there is untried here too.
     pub taken_from: Option<Box<RepositoryName>>,
+    /// Whether it has had a squash, so that only writers get the files that no ref reaches.
+    pub was_squashed: bool,
 }
 
 impl Record for RepositoryRecord {
@@ -129,7 +131,13 @@ impl RepositoryRecord {
             keeps_hub_rights: false,
             awaits_trials: false,
             taken_from: None,
+            was_squashed: false,
         }
+    }
+
+    /// Whether anybody may have any of its files.
+    pub fn gives_all_to_all(&self) -> bool {
+        !(self.private || self.gated || self.was_squashed)
     }
 
     /// Whether it was made on the legacy hub, and not in Tessera.
@@ -312,6 +320,7 @@ impl Catalog {
                 authors: vec![author.to_owned()],
                 date: record.created_at,
                 merge: None,
+                arrival: crate::Arrival::Made,
             };
             let mut commit = CommitId::random();
             if has_git {
@@ -367,6 +376,7 @@ impl Catalog {
                 keeps_hub_rights: false,
                 awaits_trials: false,
                 taken_from: None,
+                was_squashed: false,
             };
             let mut transaction = Transaction::new(id.partition());
             also(&mut transaction, &mut record);

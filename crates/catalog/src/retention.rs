@@ -26,10 +26,9 @@ impl Retention {
         (self != Self::default()).then_some(()).ok_or(Error::NothingKept)
     }
 
-    /// A date that the legacy hub did not give may be recent.
     pub(crate) fn is_recent(self, date: Timestamp) -> bool {
         let span = self.keep_days.map(|days| Duration::from_hours(24 * u64::from(days.get())));
-        span.is_some_and(|span| date == Timestamp::default() || date.age() < span)
+        span.is_some_and(|span| date.age() < span)
     }
 }
 

@@ -3,23 +3,20 @@
 //! Invariant (saved): the branch moves on condition of the head whose files were taken, so no commit's
 //! files are dropped.
 //!
-//! The earlier commits stay. Those that no ref reaches are *dropped*, and only writers are shown them. So are
-//! their descendants on deleted branches, which have their files and their history.
-
-use std::collections::BTreeSet;
-use std::sync::Arc;
+//! The earlier commits stay, but are [dropped](crate::dropped).
 
 use futures::TryStreamExt;
-use quick_cache::Weighter;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{FormatLevel, Key, Record, Transaction, Version};
+use tessera_metadata::{FormatLevel, Key, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tessera_store::{CommitPriority, RepositoryId, Retired};
 
+use crate::dropped::MayHaveDropped;
 use crate::git::{GitDraft, Receipt};
 use crate::outdated::DeletedHead;
 use crate::{
-    Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, Result, Snapshot,
+    Arrival, Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, RepositoryRecord,
+    Result,
 };
 
 /// Marks a commit that has no parent, although its branch had earlier versions.
@@ -28,26 +25,6 @@ pub(crate) struct Squashed;
 
 impl Record for Squashed {
     const TABLE: &'static str = tessera_metadata::table!("squashed", WithRepository(Copied));
-}
-
-/// Written by a squash, and from then on rewritten whenever a ref is made or deleted. While its version
-/// stands, the same commits are dropped.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct MayHaveDropped;
-
-impl Record for MayHaveDropped {
-    const TABLE: &'static str =
-        tessera_metadata::table!("may-have-dropped", WithRepository(Copied));
-}
-
-/// Weighs a repository's dropped commits in the cache.
-#[derive(Clone)]
-pub(crate) struct ByCommits;
-
-impl Weighter<(RepositoryId, Version), Arc<[CommitId]>> for ByCommits {
-    fn weight(&self, _: &(RepositoryId, Version), commits: &Arc<[CommitId]>) -> u64 {
-        size_of_val(&**commits) as u64 + 128
-    }
 }
 
 fn key(repository: RepositoryId, commit: CommitId) -> Key<Squashed> {
@@ -71,12 +48,16 @@ impl Catalog {
         let (claim_key, receipt) = (CommitPriority::key(id, branch), Receipt::key(id, new));
         let (title, message) = text.split_once('\n').unwrap_or((text, ""));
         for _ in 0..MAX_ATTEMPTS {
-            let keys = (&ref_key, &claim_key, &receipt, id.key::<Retired>());
-            let (seen, claim) = match self.metadata.get_together(keys).await? {
-                (_, _, Some(_landed), _) => return Ok(()),
-                (.., Some(_retired)) => return Err(repository.not_found()),
-                (seen, claim, ..) => (seen.and_then(|it| Some((it.value.0?, it.version))), claim),
-            };
+            let keys = ((&ref_key, &claim_key, self.name_key(&repository.name)), &receipt);
+            let (seen, claim, record) =
+                match self.metadata.get_together((keys, id.key::<Retired>())).await? {
+                    ((_, Some(_landed)), _) => return Ok(()),
+                    (((seen, claim, Some(record)), _), None) if record.value.id == id => {
+                        (seen, claim, Repository::read(&repository.name, record))
+                    }
+                    _ => return Err(repository.not_found()),
+                };
+            let seen = seen.and_then(|it| Some((it.value.0?, it.version)));
             let Some((head, version)) = seen else {
                 let tag = self.metadata.get(&RefName::Tag(branch.to_owned()).key(id)).await?;
                 let is_a_tag = tag.is_some_and(|tag| tag.value.0.is_some());
@@ -95,8 +76,9 @@ impl Catalog {
                 authors: vec![author.to_owned()],
                 date: Timestamp::now(),
                 merge: None,
+                arrival: self.recordable(Arrival::Squash(head.commit)).await?,
             };
-            let mut transaction = Transaction::new(id.partition());
+            let mut transaction = self.marking_squashed(&record);
             self.store.require_alive(&mut transaction, id);
             transaction.require(&ref_key, Some(version));
             transaction.require(&claim_key, None);
@@ -108,7 +90,6 @@ impl Catalog {
                 None => new,
             };
             transaction.put(&key(id, made), &Squashed);
-            transaction.put(&id.key(), &MayHaveDropped);
             DeletedHead::note(&mut transaction, id, head);
             let head = commit.put(&mut transaction, id, made);
             transaction.put(&receipt, &Receipt(head));
@@ -120,36 +101,39 @@ impl Catalog {
         Err(Error::Contended)
     }
 
-    /// Whether a commit of a snapshot's repository is dropped. Only a snapshot that was named by its id can tell.
-    pub async fn is_dropped(&self, snapshot: &Snapshot, commit: CommitId) -> Result<bool> {
-        let Some(version) = snapshot.may_have_dropped else { return Ok(false) };
-        let key = (snapshot.repository, version);
-        let find = || {
-            let catalog = self.clone();
-            async move { catalog.find_dropped(key.0).await }
+    fn marking_squashed(&self, seen: &Repository) -> Transaction {
+        let record = RepositoryRecord { was_squashed: true, ..seen.record.clone() };
+        let mut transaction = match seen.was_squashed {
+            true => Transaction::new(seen.id.partition()),
+            false => self.replacing(&seen.name, Some(seen), &record),
         };
-        let dropped = self.memory.dropped.get_or_load_charged(&key, find).await?;
-        Ok(dropped.binary_search(&commit).is_ok())
+        transaction.put(&seen.id.key(), &MayHaveDropped);
+        transaction
     }
 
-    async fn find_dropped(&self, repository: RepositoryId) -> Result<Arc<[CommitId]>> {
-        let refs = self.refs(repository).await?;
-        let marks = self.metadata.scan_all(repository.key::<Squashed>());
-        let squashes = marks.map_ok(|(mark, _)| {
-            Commit::key(
-                repository,
-                CommitId(*mark.suffix().last_chunk().expect("it ends in an id")),
-            )
-        });
-        let squashes = self.metadata.get_many(&squashes.try_collect::<Vec<_>>().await?).await?;
-        let trees = BTreeSet::from_iter(squashes.iter().flatten().map(|it| it.value.tree.0));
-        // A squash takes the tree of the head that it replaces.
-        let replaced = self.deleted_heads(repository).await?.into_iter();
-        let replaced = replaced.filter_map(|(head, tree)| trees.contains(&tree.0).then_some(head));
-        let mut graph = self.graph(repository).await?;
-        graph.take_reached(refs.iter().map(|(_, head)| ((), head.commit)));
-        let dropped = graph.take_reached(replaced.map(|head| ((), head))).into_keys().collect();
-        Ok(graph.with_descendants(dropped).into_iter().collect())
+    /// Gives the repositories that earlier releases have squashed the marks that those did not write. Safe to repeat.
+    pub(crate) async fn mark_earlier_squashes(&self) -> Result<()> {
+        let (mut squashes, mut last) = (self.metadata.scan_table::<Squashed>(), None);
+        while let Some((key, squash)) = squashes.try_next().await? {
+            let id = RepositoryId::leading(key.suffix()).expect("the key begins with it");
+            if last.replace(id) == Some(id) {
+                continue;
+            }
+            // One that has been deleted may yet be undeleted.
+            let Some(seen) = self.follow_to_the_end(id).await?.filter(|it| !it.was_squashed) else {
+                continue;
+            };
+            let mut transaction = self.marking_squashed(&seen);
+            match seen.id == id {
+                true => transaction.require(&key, Some(squash.version)),
+                false if seen.deleted => continue,
+                false => self.store.require_alive(&mut transaction, seen.id),
+            }
+            if !self.metadata.commit(transaction).await?.is_committed() {
+                return Err(Error::Contended);
+            }
+        }
+        Ok(())
     }
 
     /// Whether a squash made this commit.

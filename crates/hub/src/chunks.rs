@@ -283,6 +283,14 @@ impl Hub {
             self.find_served(repository, *hash, probably).map(Ok)
         )?;
         let (sha256, standing) = served?;
+        if open.was_squashed && !self.withheld_among(&caller, &open, &[sha256]).await?.is_empty() {
+            // The token that was not needed to read may be a writer's.
+            let has_spare = self.signer.unseal_text(&pass.spare_token).is_some();
+            return Err(match has_spare && pass.token == TokenId::ANONYMOUS {
+                true => Error::RightsEnded,
+                false => Error::ObjectNotFound(Sha256::from(*hash)),
+            });
+        }
         let mut size = match standing {
             FileLocation::Rooted(root) => Some(root.size),
             FileLocation::Deleted => None,

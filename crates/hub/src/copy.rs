@@ -7,9 +7,9 @@ use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::RepositoryName;
+use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_chunking::Sha256;
-use tessera_store::{RepositoryId, Reservation};
+use tessera_store::{RepositoryId, Reservation, Root};
 
 use crate::{Error, Hub, Result, hold};
 
@@ -28,15 +28,37 @@ impl Hub {
     ) -> Result<Vec<Sha256>> {
         let to = self.open(caller, to, Access::Write).await?;
         let from = self.open_switched(caller, from, Access::Read).await?;
+        let withheld = self.withheld_among(caller, &from, files).await?;
+        let files = &Vec::from_iter(files.iter().copied().filter(|it| !withheld.contains(it)));
         hold(|| self.inspect_objects(from.id, to.id, files)).await?;
+        if from.id == to.id {
+            hold(|| self.await_commit_of(to.id, files)).await?;
+        }
         let room = hold(|| self.reserve_copies(from.id, to.id, files)).await?;
-        let missing = self.copy_roots(from.id, to.id, files, false).await?;
+        let mut missing = self.copy_roots(from.id, to.id, files, false).await?;
         drop(room);
         self.mirror(to.id, files).await?;
-        match missing.len() == files.len() {
+        let has_none = missing.len() == files.len();
+        missing.extend(withheld);
+        match has_none {
             true => self.fail_if_deleted(&from, Ok(missing)).await,
             false => Ok(missing),
         }
+    }
+
+    /// Keeps prunes off these files, as a new root would.
+    async fn await_commit_of(&self, repository: RepositoryId, files: &[Sha256]) -> Result<()> {
+        for batch in files.chunks(ROOTS_AT_ONCE) {
+            let keys = Vec::from_iter(batch.iter().map(|it| Root::key(repository, it)));
+            let roots = self.store.metadata().get_many(&keys).await.map_err(CatalogError::from)?;
+            let found = batch.iter().zip(roots).filter_map(|(sha256, root)| {
+                root.map(|root| (*sha256, root.value.size, root.version))
+            });
+            if !self.store.note_skipped_uploads(repository, &Vec::from_iter(found)).await? {
+                return Err(CatalogError::Contended.into());
+            }
+        }
+        Ok(())
     }
 
     async fn inspect_objects(

@@ -149,7 +149,7 @@ impl Hub {
         let expect_pass = |repository: &Repository, commit| {
             self.served.admit(caller.token_id(), repository, sighting);
             self.served.saw_commit(commit, repository.id);
-            if !(repository.private || repository.gated) {
+            if repository.gives_all_to_all() {
                 self.served.saw_public(repository.id, sighting);
             }
         };
@@ -196,7 +196,9 @@ impl Hub {
             spare_token: EncryptedText::default(),
             expires: None,
         };
-        let ticket = if self.gives_stable_url(&repository, caller) {
+        let ticket = if self.gives_stable_url(&repository, caller)
+            && (caller.is_anonymous() || !snapshot.may_be_dropped())
+        {
             let ticket = ContentTicket { while_public: Some(repository.name.clone()), ..ticket };
             self.signer.sign(PURPOSE, &ticket, Timestamp(u64::MAX))
         } else {
@@ -242,8 +244,12 @@ impl Hub {
         };
         let mut sizes =
             sizes.into_iter().zip(purged?).map(|(size, purged)| size.filter(|_| !purged));
+        let withheld = self.withheld_among(caller, &repository, &files).await?;
         let offers = files.iter().zip(roots).map(|(&sha256, root)| {
             let size = root.as_ref().map(|root| root.size).or_else(|| sizes.next()?)?;
+            if withheld.contains(&sha256) {
+                return None;
+            }
             let mut ticket = ContentTicket::by_hash(repository.id, sha256, size);
             ticket.unrecorded = if_unrecorded(&repository);
             if let Some(upstream) = self.upstream().filter(|_| root.is_none()) {

@@ -80,8 +80,10 @@ pub(crate) struct DownloadCache {
     rootless: Cache<FileId, (bool, ReadStart)>,
     /// Files that have been seen to have no memo of damage.
     sound: Cache<FileId, ReadStart>,
-    /// Repositories that have been seen to be public.
+    /// Repositories that have been seen to give all their files to anybody.
     public: Cache<RepositoryId, ReadStart>,
+    /// Files that the refs of a squashed repository have been seen to reach.
+    pub(crate) reached: Cache<FileId, ReadStart>,
     /// The records by which the holders of URLs have been judged.
     pub(crate) records: Cache<RepositoryId, (Repository, ReadStart)>,
     /// The holders of URLs whom this gateway has admitted to each file, for a [handover](crate::handover).
@@ -133,6 +135,7 @@ impl DownloadCache {
             rootless: Cache::new(SERVED_FILES),
             sound: Cache::new(SERVED_FILES),
             public: Cache::new(SERVED_FILES),
+            reached: Cache::new(SERVED_FILES),
             records: Cache::new(SERVED_FILES),
             verdicts: Cache::new(SERVED_FILES),
             handed_verdicts: Cache::new(SERVED_FILES),
@@ -235,7 +238,7 @@ impl DownloadCache {
 
     pub(crate) fn saw_record(&self, repository: &Repository, sighting: ReadStart) {
         self.records.insert(repository.id, (repository.clone(), sighting));
-        if !(repository.private || repository.gated) {
+        if repository.gives_all_to_all() {
             self.saw_public(repository.id, sighting);
         }
     }
@@ -434,6 +437,9 @@ impl Hub {
         if self.served.seen_public(file.repository).is_some() {
             return Ok(true);
         }
+        if self.served.records.get(&file.repository).is_some_and(|(it, _)| it.was_squashed) {
+            return Ok(false);
+        }
         Box::pin(hold(|| self.check_with_purges(file, Some(name)))).await?;
         Ok(self.served.seen_public(file.repository).is_some())
     }
@@ -467,7 +473,7 @@ impl Hub {
             return Box::pin(self.check_with_purges(file, public)).await;
         }
         let named = named.flatten().map(|it| it.value);
-        if named.is_some_and(|it| it.id == repository && !(it.deleted || it.private || it.gated)) {
+        if named.is_some_and(|it| it.id == repository && !it.deleted && it.gives_all_to_all()) {
             self.served.saw_public(repository, sighting);
         }
         self.judge(file, records, sighting).await

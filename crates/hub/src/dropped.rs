@@ -1,7 +1,10 @@
-//! Keeps the commits that a squash has dropped from all but writers. Owners squash to take a secret back.
+//! Keeps the commits and files that a squash has dropped from all but writers. Owners squash to take a secret back.
+
+use std::collections::BTreeSet;
 
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Repository, Snapshot};
+use tessera_chunking::Sha256;
 
 use crate::{Hub, Result, hold};
 
@@ -18,6 +21,23 @@ impl Hub {
             return Ok(true);
         }
         self.is_writer(caller, repository).await
+    }
+
+    /// Those of these files that such a caller may not have, even if they know their hashes.
+    pub(crate) async fn withheld_among(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        files: &[Sha256],
+    ) -> Result<BTreeSet<Sha256>> {
+        if !repository.was_squashed {
+            return Ok(BTreeSet::new());
+        }
+        let dropped = hold(|| self.catalog.dropped_among(repository, files)).await?;
+        match dropped.is_empty() || self.is_writer(caller, repository).await? {
+            true => Ok(BTreeSet::new()),
+            false => Ok(dropped.into_iter().collect()),
+        }
     }
 
     /// Whether a caller who was admitted to read the repository may write to it too.

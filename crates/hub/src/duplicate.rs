@@ -159,7 +159,8 @@ impl Duplicate<'_> {
         let filled = async {
             let (refs, commits) = self.copy_files().await?;
             repeat(|| async {
-                catalog.copy_history(self.source.id, self.copy.id, &commits).await?;
+                let only = self.hides_dropped().then_some(&refs);
+                catalog.copy_history_of(self.source.id, self.copy.id, &commits, only).await?;
                 Ok(catalog.seed_copied_refs(self.copy.id, &refs).await?)
             })
             .await
@@ -180,8 +181,9 @@ impl Duplicate<'_> {
             self.hub.admit_duplicate(self.caller, &self.source.name, self.copy.name, private);
         let (source, right) = again.await?;
         let has_changed = source.version != self.source.version;
-        if source.id != self.source.id || right < self.right || has_changed && !may_outlast_a_change
-        {
+        let is_same =
+            (source.id, source.was_squashed) == (self.source.id, self.source.was_squashed);
+        if !is_same || right < self.right || has_changed && !may_outlast_a_change {
             return Ok(false);
         }
         let private = private.unwrap_or(source.private || has_changed);
@@ -191,6 +193,11 @@ impl Duplicate<'_> {
         // If this fails, the copy hides the old name, and its deletion ends it.
         catalog.reuse_old_name(self.copy.name).await.ok();
         Ok(true)
+    }
+
+    /// Until a squash, any reader can fetch every object from the source.
+    fn hides_dropped(&self) -> bool {
+        self.source.was_squashed && self.right != Some(Access::Write)
     }
 
     /// Returns the refs and the commits that go with them.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Change, CommitId, File, Proposal, RepositoryName, Snapshot};
-use tessera_runtime::ErrorKind;
+use tessera_runtime::{ErrorKind, Timestamp};
 
 use crate::upstream::Reads;
 use crate::{Announced, Draft, Error, FileInfo, Hub, Result, hold};
@@ -23,8 +23,8 @@ pub(crate) const PATHS_AT_ONCE: usize = 256;
 const COMPARISONS: usize = 3;
 /// An earlier try is sought among so many of a branch's newest commits.
 const SEARCHED_COMMITS: usize = 200;
-/// The log is first read this far, since few commits are usually unseen.
-const LOG_LENGTHS: [usize; 3] = [8, 40, SEARCHED_COMMITS];
+/// The legacy hub's log is read this far, and further if it ends with a recent commit.
+const LOG_LENGTHS: [usize; 2] = [40, SEARCHED_COMMITS];
 const TRIES_AT_ONCE: usize = 8;
 /// Longer than a client's six tries take, even if each of them is held.
 pub(crate) const LONGEST_RETRY: Duration = Duration::from_secs(900);
@@ -210,10 +210,19 @@ impl Hub {
         if may_be_first_try && !repository.authority.is_switched() {
             return Ok(false);
         }
+        // Git's clients choose their dates, so one is believed only if it makes for a new commit.
+        let here_by = match hold(|| self.catalog.commit_by_id(repository.id, head)).await? {
+            Some(commit) => hold(|| self.catalog.latest_arrival(&commit)).await?,
+            None => Timestamp::now(),
+        };
+        if newest.date > Timestamp::now() && !may_be_first_try {
+            return Ok(true);
+        }
+        let made_at = newest.date.min(here_by);
         for some in outcomes.chunks(PATHS_AT_ONCE) {
             let files = Vec::from_iter(some.iter().filter_map(|(_, file)| Some((*file)?.sha256)));
             let roots = hold(|| self.store.roots(repository.id, &files)).await?;
-            if roots.into_iter().flatten().any(|root| root.created > newest.date) {
+            if roots.into_iter().flatten().any(|root| root.created > made_at) {
                 return Ok(true);
             }
         }
@@ -239,17 +248,16 @@ impl Hub {
             return Ok(Vec::new());
         }
         let (revision, new_up_to, mut tries) = (head.to_string(), *new_up_to.lock(), Vec::new());
-        // Nothing before a commit that is too old is looked at.
-        let opened = draft.opened.1.map(|it| it.head).filter(|it| !it.tree.is_of_keys());
-        if opened.is_some_and(|it| it.commit == head && it.date.age() >= LONGEST_RETRY) {
-            return Ok(tries);
-        }
+        // A first try bears the date of the server that made it. Those that git has put on top of it may bear any.
+        let may_be_one = |title: &str, date: Timestamp| {
+            date.age() < LONGEST_RETRY && is_titled(title, &proposal.title)
+        };
         if repository.authority.is_switched() {
             let place = (repository.id, head);
             let read =
                 || self.catalog.recent_commits(place, LONGEST_RETRY, new_up_to, SEARCHED_COMMITS);
             if let Some(log) = hold(read).await? {
-                let earlier = log.iter().skip(1).filter(|it| is_titled(&it.title, &proposal.title));
+                let earlier = log.iter().skip(1).filter(|it| may_be_one(&it.title, it.date));
                 return Ok(earlier.map(|it| (it.id, it.parent)).collect());
             }
         }
@@ -258,15 +266,17 @@ impl Hub {
             let log = hold(read).await?;
             tries.clear();
             for (index, commit) in log.items.iter().enumerate() {
-                if commit.date.age() >= LONGEST_RETRY || Some(commit.id) == new_up_to {
+                if Some(commit.id) == new_up_to {
                     return Ok(tries);
                 }
                 let before = log.items.get(index + 1).map(|before| before.id);
-                if index > 0 && is_titled(&commit.title, &proposal.title) {
+                if index > 0 && may_be_one(&commit.title, commit.date) {
                     tries.push((commit.id, before));
                 }
             }
-            if log.next.is_none() {
+            if log.next.is_none()
+                || log.items.last().is_none_or(|it| it.date.age() >= LONGEST_RETRY)
+            {
                 break;
             }
         }

@@ -12,7 +12,7 @@ use std::convert::Infallible;
 use futures::future::try_join_all;
 use futures::stream;
 use serde_json::json;
-use tessera_catalog::{Change, CommitId, Error as CatalogError, File, Rebase};
+use tessera_catalog::{Change, CommitId, Error as CatalogError, File, Rebase, check_path};
 use tessera_chunking::Sha256;
 use tessera_keyspace::{
     BucketRecord, Change as KeyChange, Condition, Content, Keyspace, LastWrite, Object, Selection,
@@ -108,7 +108,9 @@ impl KeyCommit<'_> {
                     let inside = Selection { prefix, ..Selection::default() };
                     let stored = self.keys.list(inside, usize::MAX).await?;
                     let added = edit.keys().filter(|key| key.starts_with(prefix)).cloned();
-                    stored.into_iter().map(|entry| entry.name).chain(added).collect()
+                    let listed = stored.into_iter().map(|entry| entry.name);
+                    // A key that is no valid path is not among the files of `main`.
+                    listed.filter(|key| check_path(key).is_ok()).chain(added).collect()
                 }
             };
             if deleted.is_empty() {

@@ -167,6 +167,8 @@ impl Hub {
                 .await?;
             for it in page.items {
                 let rank = rank(wanted.order, &it.name, [it.created_at, it.modified_at]);
+                // Once it has switched, no date will come, so it goes last.
+                let rank = rank.or(it.disabled.map(|_| u64::MAX));
                 let rank = rank.ok_or_else(|| Error::NotYetSwitched(it.name.clone()))?;
                 let place = (rank, it.name.owner_and_name());
                 if Some(&place) > wanted.after.as_ref() {

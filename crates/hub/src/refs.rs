@@ -131,7 +131,9 @@ impl Hub {
         }
         let repository = self.open_history(caller, name, Access::Write).await?;
         let new = (branch.strip_prefix("refs/heads/").unwrap_or(branch), CommitId::random());
-        hold(|| self.catalog.squash(&repository, new, message, caller.name())).await
+        hold(|| self.catalog.squash(&repository, new, message, caller.name())).await?;
+        self.served.forget_everywhere(repository.id).await;
+        Ok(())
     }
 
     /// Deletes a branch or tag.

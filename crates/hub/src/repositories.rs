@@ -263,7 +263,7 @@ pub(crate) fn summarise(repository: &Repository, head: Option<Head>) -> Summary 
         disabled: repository.authority.is_switched().then_some(false),
         created_at: repository.created_at,
         commit: head.map(|head| head.commit),
-        modified_at: head.map_or(repository.created_at, |head| head.date),
+        modified_at: head.and_then(|head| head.credible_date()).unwrap_or(repository.created_at),
     }
 }
 

@@ -78,6 +78,9 @@ impl Hub {
             let record;
             (record, sighting) =
                 self.present_record(token.unwrap_or(TokenId::ANONYMOUS), id).await?;
+            if let Some(record) = record.as_ref().filter(|it| it.was_squashed) {
+                Box::pin(self.require_undropped(ticket, record)).await?;
+            }
             match (record, &self.takeover_records) {
                 (None, Some(records)) => hold(|| records.whereabouts(id)).await,
                 (record, _) => Ok(record.map(|it| Whereabouts::At(it.into()))),
@@ -136,6 +139,22 @@ impl Hub {
             }
             admitted => admitted,
         }
+    }
+
+    /// Refuses a file that a squash has dropped, unless the ticket's holder may write.
+    async fn require_undropped(&self, ticket: &ContentTicket, record: &Repository) -> Result<()> {
+        let (served, files) = (&self.served, [ticket.sha256]);
+        // A small file on the legacy hub has no hash here.
+        if ticket.digest().is_none() || served.recent(&served.reached, ticket.file()).is_some() {
+            return Ok(());
+        }
+        let sighting = served.now();
+        if hold(|| self.catalog.dropped_among(record, &files)).await?.is_empty() {
+            served.reached.insert(ticket.file(), sighting);
+            return Ok(());
+        }
+        let holder = self.holder_in(ticket, None).await?;
+        self.is_writer(&holder, record).await?.then_some(()).ok_or(Error::ObjectNotFound(files[0]))
     }
 
     /// Who asked for a ticket, with their present rights: under this name alone, if one is given.

@@ -11,8 +11,8 @@ use tessera_store::RepositoryId;
 use super::pieces::Piece;
 use super::refs::{GitTag, Rewritten};
 use super::twins::GitTwin;
-use super::{GitObject, Stored, id_in};
-use crate::{Catalog, Error, Result, TagObject};
+use super::{Stored, id_in};
+use crate::{Catalog, Result, TagObject};
 
 #[tessera_runtime::boxed]
 impl Catalog {
@@ -40,21 +40,7 @@ impl Catalog {
             false
         };
         self.copy_table_if(&always, from, to, note_if_late).await?;
-        let (mut copied, mut late) = (copied.into_inner(), late.into_inner());
-        let (mut reader, mut writer) = (self.git_reader(from), self.git_writer(to).await?);
-        while !late.is_empty() {
-            reader.prepare(&late).await?;
-            for id in std::mem::take(&mut late) {
-                // It is missing if the source is damaged, and `tessera check` then says so of the copy too.
-                let Some(object) = reader.get(id).await? else { continue };
-                if let GitObject::Exact(kind, bytes) = &object {
-                    let links = kind.links(bytes).ok_or(Error::BrokenHistory)?;
-                    late.extend(links.into_iter().filter(|it| copied.insert(*it)));
-                }
-                writer.put(id, object).await?;
-            }
-        }
-        writer.flush().await?;
+        self.copy_git_objects((from, to), late.into_inner(), copied.into_inner()).await?;
         self.copy_table_if::<Piece>(&always, from, to, |_| true).await
     }
 }

@@ -9,7 +9,7 @@
 //! | `draft.rs`, `folders.rs`, `attributes.rs`, `recent.rs` | The objects of a commit by the API |
 //! | `twins.rs` | Those of a commit whose id is not git's |
 //! | `pushed_commits.rs`, `any_order.rs`, `refs.rs` | What a push stores, and refs as git sees and moves them |
-//! | `copy.rs`, `check.rs` | The table as a whole |
+//! | `copy.rs`, `copy_reached.rs`, `check.rs` | The table as a whole |
 //!
 //! Invariant (kept): an object is stored after its pieces, and after every object that it names, a
 //! submodule's commit aside. So a commit that is here has its whole history here.
@@ -18,6 +18,7 @@ mod any_order;
 mod attributes;
 mod check;
 mod copy;
+mod copy_reached;
 mod draft;
 mod folders;
 mod pieces;

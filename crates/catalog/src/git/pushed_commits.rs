@@ -5,11 +5,12 @@
 use std::collections::BTreeMap;
 
 use tessera_metadata::Transaction;
+use tessera_runtime::Timestamp;
 use tessera_store::RepositoryId;
 
 use crate::paths::index_entries;
 use crate::tree::{Node, is_half_full};
-use crate::{BlobId, Catalog, Commit, CommitId, Edit, PointerLength, Result, TreeId};
+use crate::{Arrival, BlobId, Catalog, Commit, CommitId, Edit, PointerLength, Result, TreeId};
 
 /// Of a few kilobytes each.
 const NODES_TOGETHER: usize = 2000;
@@ -18,7 +19,7 @@ const NODES_TOGETHER: usize = 2000;
 pub struct PushedCommit {
     /// Its id.
     pub id: CommitId,
-    /// The record, which has yet to get its tree.
+    /// The record, which has yet to get its tree and its arrival.
     pub commit: Commit,
     /// The commit whose files `edit` changes.
     pub base: Option<CommitId>,
@@ -70,8 +71,9 @@ impl Catalog {
             batch.put(&PointerLength::key(repository, *pointer), &PointerLength(*length));
             self.flush_if(is_half_full(&batch), repository, &mut batch).await?;
         }
+        let arrival = self.recordable(Arrival::Pushed(Timestamp::now())).await?;
         for PushedCommit { id, commit, .. } in commits {
-            Commit { tree: trees[id], ..commit.clone() }.put(&mut batch, repository, *id);
+            Commit { tree: trees[id], arrival, ..commit.clone() }.put(&mut batch, repository, *id);
             self.flush_if(is_half_full(&batch), repository, &mut batch).await?;
         }
         self.flush_if(!batch.is_empty(), repository, &mut batch).await

@@ -13,8 +13,8 @@ use tessera_metadata::{FormatLevel, MAX_BYTES, MAX_OPERATIONS, Record, Transacti
 use tessera_runtime::{charge, fault};
 use tessera_store::{CommitPriority, Prunes, RepositoryId, Retired};
 
+use crate::dropped::MayHaveDropped;
 use crate::outdated::DeletedHead;
-use crate::squash::MayHaveDropped;
 use crate::tag_message::{self, Event};
 use crate::tree::is_half_full;
 use crate::{
@@ -25,14 +25,12 @@ use crate::{
 const TAGS_AT_ONCE: usize = 100;
 pub(super) const READS_AT_ONCE: usize = 8;
 const FILES_AT_ONCE: usize = 1000;
-/// A pushed commit that is older says nothing of how long its branch had its parent's files.
-const RECENT_SECONDS: u64 = 3600;
 
 /// The object of the legacy hub's annotated tag whose name is in the key.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GitTag {
-    commit: CommitId,
-    object: GitId,
+    pub(super) commit: CommitId,
+    pub(super) object: GitId,
 }
 
 impl Record for GitTag {
@@ -339,9 +337,12 @@ impl GitRefMove {
                 TagMessage::set(transaction, repository, name, at.commit, "")
             }
             _ => {
-                let is_dated = self.to.is_some_and(|to| to.date.age().as_secs() < RECENT_SECONDS);
-                if let Some(from) = from.filter(|_| self.is_forced || !is_dated) {
-                    DeletedHead::note(transaction, repository, from);
+                match from {
+                    Some(from) if self.is_forced || self.to.is_none() => {
+                        DeletedHead::note(transaction, repository, from)
+                    }
+                    Some(from) => DeletedHead::note_passed(transaction, repository, from),
+                    None => {}
                 }
                 if self.is_forced {
                     transaction.put(&repository.key(), &Rewritten);

@@ -6,8 +6,10 @@ mod guides;
 mod keys;
 mod late_writes;
 mod memos;
+mod outdated;
 mod paths;
 mod repositories;
+mod squashes;
 mod trees;
 mod watched;
 

@@ -1,5 +1,7 @@
 //! A revision's files: all at once, a folder at a time, or by path.
 
+use std::time::Duration;
+
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -24,6 +26,9 @@ use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
 use crate::request::{Asking, Query, RevisionReader, Target};
 
+/// Every snapshot begins with a description, and may not want the card at all.
+const CARD_PATIENCE: Duration = Duration::from_secs(2);
+
 /// Marks the link to a next page whose revision a proxy has split.
 const REJOIN: &str = "rejoin";
 const MAX_PATHS: usize = 10_000;
@@ -46,7 +51,12 @@ pub(super) async fn info(
     let blobs = query.is_set("blobs");
     let file = info.files.iter().find(|(path, _)| path == CARD).map(|(_, file)| file.blob);
     let card = match with_card {
-        true => gateway.cards.read(hub, &caller, &info.summary, file).await,
+        true => gateway
+            .cards
+            .read(hub, &caller, &info.summary, file, CARD_PATIENCE)
+            .await
+            .ok()
+            .flatten(),
         false => None,
     };
     let siblings =

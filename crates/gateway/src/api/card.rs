@@ -8,9 +8,9 @@ use quick_cache::sync::Cache;
 use serde::Deserialize;
 use serde_json::Value;
 use serde_saphyr::{DuplicateKeyPolicy, NonFiniteFloatPolicy};
-use tessera_catalog::BlobId;
+use tessera_catalog::{BlobId, Error as CatalogError};
 use tessera_hub::{Caller, Error as HubError, Hub, Summary};
-use tessera_runtime::{Loader, charge, compute};
+use tessera_runtime::{ErrorKind, Loader, charge, compute};
 use tokio::time::timeout;
 
 pub(super) const CARD: &str = "README.md";
@@ -21,8 +21,6 @@ const REPEATED_EVENTS: usize = 50_000;
 /// At worst, 800 kB of YAML take 200 MB to parse.
 const MEMORY_PER_YAML_BYTE: usize = 256;
 const CACHE_BYTES: u64 = 16 << 20;
-/// Every snapshot begins with a description, and may not want the card at all.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 /// A repository's `_id`, and its card.
 type Key = (String, BlobId);
@@ -34,6 +32,9 @@ pub(super) struct Card {
     pub(super) task: Option<String>,
     pub(super) library: Option<String>,
 }
+
+/// A card could not be read, and another try may succeed.
+pub(super) struct NotNow;
 
 /// The cards that have been read lately. `None` stands for one that is too long.
 pub(crate) struct Cards(Loader<Key, Option<Card>, ByBytes>);
@@ -54,15 +55,19 @@ impl Cards {
         Self(Cache::with_weighter(10_000, CACHE_BYTES, ByBytes).into())
     }
 
-    /// The card of a repository, which is the file `blob` if it has one. `None` if it cannot be read now.
+    /// The card of a repository, which is the file `blob` if it has one. `None` if it will not be read however
+    /// often we try, as when it is too long, blocked or damaged.
     pub(super) async fn read(
         &self,
         hub: &Hub,
         caller: &Caller,
         summary: &Summary,
         blob: Option<BlobId>,
-    ) -> Option<Card> {
-        let Some((blob, commit)) = blob.zip(summary.commit) else { return Some(Card::default()) };
+        patience: Duration,
+    ) -> Result<Option<Card>, NotNow> {
+        let Some((blob, commit)) = blob.zip(summary.commit) else {
+            return Ok(Some(Card::default()));
+        };
         let read = |hub: Hub, caller: Caller, name| async move {
             let resolved = hub.resolve(&caller, &name, &commit.to_string(), CARD).await?;
             let ticket = hub.content_ticket(&resolved.ticket)?;
@@ -78,8 +83,21 @@ impl Cards {
         };
         let key = (summary.incarnation.clone(), blob);
         let read = || read(hub.clone(), caller.clone(), summary.name.clone());
-        timeout(PATIENCE, self.0.get_or_load_charged(&key, read)).await.ok()?.ok()?
+        match timeout(patience, self.0.get_or_load_charged(&key, read)).await.map_err(|_| NotNow)? {
+            Ok(card) => Ok(card),
+            Err(error) if is_lasting(&error) => Ok(None),
+            Err(_) => Err(NotNow),
+        }
     }
+}
+
+/// Whether the repository itself is the cause, and not the store or a race with a squash.
+pub(super) fn is_lasting(error: &HubError) -> bool {
+    !matches!(error, HubError::Catalog(CatalogError::RevisionNotFound(_)))
+        && matches!(
+            error.kind(),
+            ErrorKind::Denied | ErrorKind::NotFound | ErrorKind::Corrupt | ErrorKind::Invalid
+        )
 }
 
 /// Each field is one word or a list of them.

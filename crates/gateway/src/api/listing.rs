@@ -1,5 +1,7 @@
 //! Lists of repositories. People delete what a list shows, so each condition is met or refused.
 
+use std::time::Duration;
+
 use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
@@ -7,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_hub::{Caller, Filter, Item, Kind, Order, Page, SortBy, Summary, hold};
 use tessera_runtime::ErrorKind;
 
-use super::card::{CARD, Card};
+use super::card::{CARD, Card, NotNow, is_lasting};
 use super::json::RepositoryJson;
 use super::paging::Paging;
 use super::unsupported_options::unsupported;
@@ -18,6 +20,7 @@ use crate::request::{Asking, Query};
 /// A page that is filtered by cards comes from so many repositories, and so may be short or empty.
 const CARDS_IN_A_PAGE: usize = 100;
 const CARDS_AT_ONCE: usize = 16;
+const CARD_PATIENCE: Duration = Duration::from_secs(15);
 
 pub(super) async fn list(
     State(gateway): State<Shared>,
@@ -63,20 +66,21 @@ async fn with_card(gateway: &Shared, caller: &Caller, summary: Summary) -> Resul
             Item::File(file) => Some(file.blob),
             Item::Folder(_) => None,
         }),
-        // It has been deleted or hidden since it was listed.
-        Err(error) if error.is_refusal() => None,
+        // It is damaged, or has been deleted or hidden since it was listed.
+        Err(error) if is_lasting(&error) => None,
+        Err(error) if error.kind() == ErrorKind::NotFound => return Err(not_now(&summary)),
         Err(error) => return Err(error.into()),
     };
-    match gateway.cards.read(hub, caller, &summary, blob).await {
-        Some(card) => Ok((summary, card)),
-        None => {
-            let message = format!(
-                "the card of {} cannot be read: try again, or leave it out with `author` or `search`",
-                summary.name
-            );
-            Err(Error::of_kind(ErrorKind::Retry, message))
-        }
+    match gateway.cards.read(hub, caller, &summary, blob, CARD_PATIENCE).await {
+        // A card that cannot be read meets no condition, like one that is not valid.
+        Ok(card) => Ok((summary, card.unwrap_or_default())),
+        Err(NotNow) => Err(not_now(&summary)),
     }
+}
+
+fn not_now(Summary { name, .. }: &Summary) -> Error {
+    let advice = "try again, or leave it out with `author` or `search`";
+    Error::of_kind(ErrorKind::Retry, format!("the card of {name} cannot be read: {advice}"))
 }
 
 fn conditions(kind: Kind, query: &Query) -> Result<(Filter, Option<Order>)> {

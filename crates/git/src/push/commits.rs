@@ -116,6 +116,7 @@ impl Push<'_> {
             authors: vec![format!("{:.MOST_AUTHOR_CHARACTERS$}", author.to_str_lossy())],
             date: Timestamp(ancestry.seconds.min(LAST_SECOND) * 1000),
             merge,
+            arrival: Default::default(),
         };
         self.list(id, GitKind::Commit);
         self.nodes.insert(id, Node { id: id.into(), height, next: parent, ancestry });

@@ -184,7 +184,9 @@ impl Forwarding {
                 }
                 (summary.private, summary.gated) = (ours.private, Some(ours.gated));
                 summary.commit = head.map(|head| head.commit);
-                summary.modified_at = head.map_or(summary.modified_at, |head| head.date);
+                if let Some(head) = head {
+                    summary.modified_at = head.credible_date().unwrap_or(ours.created_at);
+                }
             }
             if !summary.private
                 || hub.may_list(caller, &summary.name, origin, switched.as_ref()).await?

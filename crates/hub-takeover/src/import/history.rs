@@ -299,14 +299,25 @@ impl Import<'_> {
         let (importer, repository) = (self.importer, self.repository);
         let mut tree = importer.catalog.tree(repository.id, TreeId::default());
         let mut commits = Vec::new();
+        let now = tessera_catalog::Arrival::Imported(tessera_runtime::Timestamp::now());
+        let arrival = importer.catalog.recordable(now).await?;
         let is_long = together[0].message_bytes() > MESSAGE_BYTES_TOGETHER;
         for Pending { commit, lineage, reached_by, changes } in together {
             let (Lineage { parent, height, merge }, edit) = (lineage, edit_of(changes, inline));
             tree.turn_to(parent.map(|parent| stored.heads[&parent].tree).unwrap_or_default());
             tree.apply(&edit).await?;
             let legacy::Commit { id, title, message, date, authors, .. } = commit;
-            let commit =
-                Commit { parent, height, tree: tree.id(), title, message, authors, date, merge };
+            let commit = Commit {
+                parent,
+                height,
+                tree: tree.id(),
+                title,
+                message,
+                authors,
+                date,
+                merge,
+                arrival,
+            };
             stored.heads.insert(id, commit.head(id));
             commits.push((id, commit, reached_by, edit));
         }

@@ -48,10 +48,10 @@ impl RefRecords {
             let (old, new) = (old.remove(&name), ImportedRef(name.clone(), head, ended, epoch));
             let known = old.as_ref().map(|old| (old.value.1, old.value.2, old.value.3));
             if known != Some((head, ended, epoch)) {
-                changes.push((name, old.map(|old| old.version), Some(new)));
+                changes.push((name, old, Some(new)));
             }
         }
-        changes.extend(old.into_iter().map(|(name, old)| (name, Some(old.version), None)));
+        changes.extend(old.into_iter().map(|(name, old)| (name, Some(old), None)));
 
         let (mut version, is_unfenced) = (seen.version, fault::planted("BUG_REFS_UNFENCED"));
         if is_unfenced {
@@ -63,16 +63,25 @@ impl RefRecords {
         let that_fit = MAX_BYTES / 2 / (NAMES_PER_CHANGE * longest).max(1);
         let (mut to_come, mut also) =
             (changes.len() as u64, Some(also).filter(|it| !it.is_empty()));
-        for batch in changes.chunks(that_fit.clamp(1, (MAX_OPERATIONS - 2) / 2)) {
+        for batch in changes.chunks(that_fit.clamp(1, (MAX_OPERATIONS - 2) / 3)) {
             let mut transaction = Transaction::new(seen.id.partition());
             transaction.require(&self.catalog.name_key(&seen.name), Some(version));
             to_come -= batch.len() as u64;
             transaction.put(&seen.id.key(), &RefsWritten { to_come });
-            for (name, checked_against, new) in batch {
+            for (name, old, new) in batch {
                 let key = ImportedRef::key(seen.id, name);
                 // Another worker may have imported a newer head, which this was not compared with.
                 if !is_unfenced {
-                    transaction.require(&key, *checked_against);
+                    transaction.require(&key, old.as_ref().map(|old| old.version));
+                }
+                if let (RefName::Branch(_), Some(old)) = (name, old)
+                    && new.as_ref().is_none_or(|new| new.1.commit != old.value.1.commit)
+                {
+                    tessera_catalog::DeletedHead::note_passed(
+                        &mut transaction,
+                        seen.id,
+                        old.value.1,
+                    );
                 }
                 name.put(&mut transaction, seen.id, new.as_ref().map(|new| new.1));
                 match new {

@@ -437,6 +437,7 @@ impl NameRecords {
             keeps_hub_rights: false,
             awaits_trials: false,
             taken_from: None,
+            was_squashed: false,
         }
     }
 

@@ -345,5 +345,6 @@ fn empty_commit() -> Commit {
         authors: Vec::new(),
         date: Timestamp::now(),
         merge: None,
+        arrival: tessera_catalog::Arrival::Made,
     }
 }

@@ -95,6 +95,7 @@ impl From<StoredFormer> for Former {
             keeps_hub_rights: false,
             awaits_trials: false,
             taken_from: None,
+            was_squashed: false,
         };
         let StoredFormer { name, since, deleted, found_elsewhere, .. } = stored;
         Self { name, record, since, deleted, found_elsewhere }

@@ -335,6 +335,7 @@ pub(super) fn commit_id(text: &str) -> Result<tessera_catalog::CommitId> {
 
 fn date(text: Option<String>) -> Timestamp {
     let time = text.and_then(|text| humantime::parse_rfc3339_weak(&text).ok());
-    Timestamp(0)
-        + time.and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok()).unwrap_or_default()
+    let since_epoch = time.and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
+    // Zero says that the hub gave none, and git lets anyone date a commit so.
+    since_epoch.map_or(Timestamp(0), |it| (Timestamp(0) + it).max(Timestamp(1)))
 }

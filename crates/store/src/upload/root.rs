@@ -266,7 +266,7 @@ impl Secured {
         if purged.is_some() {
             transaction.delete(&tombstone);
         }
-        let is_an_upload = origin == Origin::User && !self.is_a_copy && !self.root.inline;
+        let is_an_upload = origin == Origin::User && !self.root.inline;
         if is_an_upload && !snapshot.is_counted && seen != (None, None) {
             UploadedAgain::note(&mut transaction, file, root.size);
         }

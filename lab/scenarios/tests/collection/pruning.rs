@@ -9,7 +9,7 @@ use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{Deployment, Kind, RealClient, User, ensure_file, eventually, overtake};
 use reqwest::Method;
 use serde_json::{Value, json};
-use tessera_catalog::{Commit, Ref};
+use tessera_catalog::{Arrival, Commit, Ref};
 use tessera_metadata::{Metadata, SqliteEngine};
 
 use crate::{PATH, Site};
@@ -329,11 +329,12 @@ async fn a_prune_by_days_keeps_a_branch_whose_deletion_has_no_date() -> Result<(
     }
     site.node.process.kill();
     {
-        // What an import leaves of an old branch that is then deleted on the legacy hub.
+        // What an earlier release has imported of an old branch that is then deleted on the legacy hub.
         let engine = SqliteEngine::open(site.node.data().join("metadata.sqlite"))?;
         let metadata = Metadata::open(Arc::new(engine), 16).await?.0;
         for (key, mut commit) in metadata.glance().table::<Commit>().await? {
             commit.value.date.0 -= 40 * 24 * 3600 * 1000;
+            commit.value.arrival = Arrival::Unknown;
             metadata.put(&key, &commit.value).await?;
         }
         for (key, _) in metadata.glance().table::<Ref>().await? {
@@ -344,7 +345,7 @@ async fn a_prune_by_days_keeps_a_branch_whose_deletion_has_no_date() -> Result<(
     }
     site.node.process.restart().await?;
     site.node.operator.run(&["prune", "ada/model", "--keep-days", "30"]).await?;
-    assert_eq!(served(&model, &pushed).await?, [1]);
+    assert_eq!(served(&model, &pushed).await?, [0, 1]);
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use lab_driver::{Client, Edit, Repository};
+use lab_driver::{Client, Edit, Protocol, Repository, Resolved};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{Kind, RealClient, ensure_file};
 use serde_json::{Value, json};
@@ -183,7 +183,7 @@ async fn only_writers_read_the_commits_that_a_squash_has_dropped() -> Result<()>
     let later = model.commit("main", &[Edit::Inline(".env", b"")]).await?;
     ensure_strangers("ada/model", &later, true).await?;
     let aside = on_a_deleted_branch().await?;
-    ensure_strangers("ada/model", &aside, true).await?;
+    ensure_strangers("ada/model", &aside, false).await?;
 
     site.fork(&model, "copy").await?;
     ensure_strangers("ada/copy", &leaky, false).await?;
@@ -195,18 +195,37 @@ async fn only_writers_read_the_commits_that_a_squash_has_dropped() -> Result<()>
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_a_squash_leaves_a_dropped_file_to_whoever_knows_its_hash() {
-    let is_offered = async {
-        let site = Site::start().await?;
-        let model = site.model("model").await?;
-        let file =
-            model.push(lab_driver::Protocol::WholeFile, "main", PATH, noise(1, MIB)).await?.pointer;
-        model.commit("main", &[Edit::Delete(PATH)]).await?;
-        site.client.post(&model.api("super-squash/main"), &json!({})).await?;
-        anyhow::Ok(
-            Client::new(&site.node.url).model("ada/model").batch_download(&file).await.is_ok(),
-        )
-    };
-    assert!(!is_offered.await.unwrap(), "known issue");
+async fn only_writers_get_a_dropped_file_by_its_hash_or_an_earlier_url() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, old) = site.model_with("model", &noise(1, MIB)).await?;
+    let other = site.neighbour().await?;
+    let bob = Client::new(&other.node.url).token(&site.node.operator.create_token("bob").await?);
+    bob.model("bob/own").create(true).await?;
+    let views = [(bob.anonymous(), false), (bob.clone(), false), (site.client.clone(), true)];
+    let views = views.map(|(client, is_writer)| (client.model("ada/model"), is_writer));
+    let mut earlier = Vec::new();
+    for (view, _) in &views {
+        earlier.push([view.resolve("main", PATH).await?, view.batch_download(&old).await?]);
+    }
+    model.push(Protocol::WholeFile, "main", PATH, noise(2, MIB)).await?;
+    site.client.post(&model.api("super-squash/main"), &json!({})).await?;
+
+    for (seed, ((view, is_writer), earlier)) in (3..).zip(views.iter().zip(earlier)) {
+        ensure!(view.batch_download(&old).await.is_ok() == *is_writer);
+        for url in &earlier {
+            ensure!(view.read(Protocol::WholeFile, url, 0..10).await.is_ok() == *is_writer);
+        }
+        let by_xet =
+            Resolved { commit: view.resolve("main", PATH).await?.commit, ..earlier[0].clone() };
+        ensure!(view.read(Protocol::Xet, &by_xet, 0..10).await.is_ok() == *is_writer);
+        // What is committed afterwards is served at once, by every route.
+        let new = model.push(Protocol::WholeFile, "main", PATH, noise(seed, MIB)).await?;
+        view.read(Protocol::WholeFile, &view.batch_download(&new.pointer).await?, 0..10).await?;
+        ensure_file(view, &new.commit, PATH, &noise(seed, MIB)).await?;
+    }
+    let files = [json!({ "sha256": old.sha256, "filename": PATH })];
+    let copy = json!({ "target": { "type": "model", "name": "bob/own" }, "files": files });
+    bob.post(&model.api("lfs-files/duplicate"), &copy).await.ok();
+    ensure!(bob.model("bob/own").large_files().await?.is_empty());
+    Ok(())
 }

@@ -202,6 +202,13 @@ def a_commit_that_has_uploaded_nothing_ends_no_upload():
     assert commit(uploaded("mine", body)) == 200, "known issue"
 
 
+def a_deleted_folder_leaves_the_keys_that_are_no_files_of_it():
+    for key in ("d/a", "d//x", "d/empty/"):
+        put(key, b"")
+    assert commit(("deletedFolder", {"path": "d/"})) == 200
+    assert keys() == ["d//x", "d/empty/"]
+
+
 def every_key_that_a_commit_deletes_is_in_the_audit_log():
     doomed = [f"folder/{n:02}" for n in range(60)] + ["single"]
     for key in doomed:

@@ -198,6 +198,7 @@ python_tests! {
         a_retried_commit_undoes_no_later_write,
         a_first_try_that_lands_late_undoes_no_later_write,
         the_retry_of_a_commit_that_broke_off_undoes_no_later_write,
+        a_deleted_folder_leaves_the_keys_that_are_no_files_of_it,
         every_key_that_a_commit_deletes_is_in_the_audit_log,
         a_description_that_is_overtaken_names_no_id_with_other_content,
     }

@@ -179,3 +179,23 @@ async fn a_repository_is_said_to_have_no_tags_only_while_it_has_no_card() -> Res
     assert_eq!(scene.model.info("main").await?["tags"], json!(["keep"]));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_card_that_can_never_be_read_leaves_only_its_repository_out_of_a_list() -> Result<()> {
+    let node = lab_cluster::Node::options().start().await?;
+    let client =
+        lab_driver::Client::new(&node.url).token(&node.operator.create_token("ada").await?);
+    let (sound, blocked) = ("---\ntags: [llama]\n---\n", "---\ntags: [llama]\n---\nhunter2");
+    let endless = format!("---\n{}", "| step | loss |\n".repeat(70_000));
+    for (name, card) in [("ada/sound", sound), ("ada/blocked", blocked), ("ada/endless", &endless)]
+    {
+        let model = client.model(name);
+        model.create(false).await?;
+        model.commit("main", &[lab_driver::Edit::Inline("README.md", card.as_bytes())]).await?;
+    }
+    let sha256 = tessera_chunking::Sha256::of(blocked.as_bytes()).to_string();
+    node.operator.run(&["block", "add", &sha256]).await?;
+    let listed = client.anonymous().list("/api/models?filter=llama").await?;
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| &it["id"])), ["ada/sound"]);
+    Ok(())
+}

@@ -1,0 +1,37 @@
+//! What earlier releases have squashed.
+
+use serde::{Deserialize, Serialize};
+use tessera_catalog::{CommitId, RepositoryRecord};
+use tessera_metadata::Record;
+
+use crate::{World, proposal, put};
+
+#[derive(Serialize, Deserialize)]
+struct MayHaveDropped;
+
+impl Record for MayHaveDropped {
+    const TABLE: &'static str = "may-have-dropped";
+}
+
+#[tokio::test]
+async fn the_upgrade_hides_what_a_squash_that_left_no_marks_has_dropped() {
+    let world = World::new().await;
+    let (catalog, repository, metadata) =
+        (&world.catalog, &world.repository, world.store.metadata());
+    let (secret, kept) = (world.upload("secret").await, world.upload("kept").await);
+    let leak = catalog.commit(repository, &proposal([put(".env", secret)])).await.unwrap().commit;
+    catalog.commit(repository, &proposal([put(".env", kept)])).await.unwrap();
+    catalog.squash(repository, ("main", CommitId::random()), "One", "ada").await.unwrap();
+    metadata.delete_all(repository.id.key::<MayHaveDropped>()).await.unwrap();
+    let record = RepositoryRecord { was_squashed: false, ..repository.record.clone() };
+    metadata.put(&catalog.name_key(&repository.name), &record).await.unwrap();
+    let dropped = async || {
+        let snapshot = world.at(&leak.to_string()).await.unwrap();
+        let now = catalog.lookup(&repository.name).await.unwrap().unwrap();
+        let files = catalog.dropped_among(&now, &[secret.sha256, kept.sha256]).await.unwrap();
+        (catalog.is_dropped(&snapshot, leak).await.unwrap(), files)
+    };
+    assert_eq!(dropped().await, (false, vec![]));
+    world.other_node().finish_upgrade().await.unwrap();
+    assert_eq!(dropped().await, (true, vec![secret.sha256]));
+}
