@@ -72,7 +72,7 @@ impl<E> Failover<E> {
     }
 }
 
-fn is_answer<T>(result: &Result<T>) -> bool {
+pub(crate) fn is_answer<T>(result: &Result<T>) -> bool {
     !matches!(result, Err(Error::Unavailable { .. }))
 }
 

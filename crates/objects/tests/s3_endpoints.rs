@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{TryStreamExt, poll};
 use tessera_objects::{Bucket, Error, Result, S3Bucket, S3Settings};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::timeout;
 
 const NO_ROUTE: &str = "no route";
@@ -63,4 +64,42 @@ async fn reads_that_nobody_polls_give_their_turns_back() {
     assert!(poll!(&mut still).is_pending());
     let other = timeout(Duration::from_secs(60), bucket.get("a", 0..1)).await;
     assert!(matches!(other, Ok(Err(Error::NotFound { .. }))), "{other:?}");
+}
+
+/// An endpoint that takes the entries of logs, and leaves every other write unanswered.
+fn endpoint_behind_with_packs(arrivals: UnboundedSender<()>) -> Option<String> {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let mut unanswered = Vec::new();
+        for mut connection in listener.incoming().flatten() {
+            let head = BufReader::new(&connection).lines().map_while(Result::ok);
+            let head: String = head.take_while(|line| !line.is_empty()).collect();
+            if head.contains("/markers/") {
+                let _gone =
+                    write!(connection, "HTTP/1.1 200 OK\r\netag: a\r\nconnection: close\r\n\r\n");
+            } else {
+                unanswered.push(connection);
+                arrivals.send(()).ok();
+            }
+        }
+    });
+    Some(url)
+}
+
+#[tokio::test]
+async fn an_entry_of_a_log_waits_behind_no_pack() {
+    let (arrivals, mut arrived) = unbounded_channel();
+    let (bucket, turns) =
+        (bucket(endpoint_behind_with_packs(arrivals), None), S3Settings::default().max_writes);
+    let entry = async {
+        for _ in 0..turns {
+            arrived.recv().await;
+        }
+        bucket.put("markers/files/1", Default::default()).await
+    };
+    tokio::select! {
+        outcome = timeout(Duration::from_secs(50), entry) => outcome.unwrap().unwrap(),
+        _ = join_all((0..2 * turns).map(|_| bucket.put("ab/pack", "bytes".into()))) => unreachable!(),
+    }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -16,6 +17,8 @@ pub struct Gate(Arc<Mutex<State>>);
 
 struct State {
     capacity: u64,
+    /// How much of that one request can get.
+    most_for_one: fn(u64) -> u64,
     used: u64,
     arrivals: u64,
     /// By when each is due, and then by arrival.
@@ -32,8 +35,27 @@ pub struct Turn {
 impl Gate {
     /// A gate for this many units.
     pub fn new(capacity: u64) -> Self {
-        let state = State { capacity, used: 0, arrivals: 0, waiting: BTreeMap::new() };
+        Self::with(capacity, |capacity| capacity)
+    }
+
+    /// One in which no request counts as more than two thirds of the gate, so that small ones can pass it.
+    pub(crate) fn leaving_a_third(capacity: u64) -> Self {
+        Self::with(capacity, |capacity| capacity - capacity / 3)
+    }
+
+    fn with(capacity: u64, most_for_one: fn(u64) -> u64) -> Self {
+        let state =
+            State { capacity, most_for_one, used: 0, arrivals: 0, waiting: BTreeMap::new() };
         Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// Waits for room for so many bytes, if they are any. A short call passes long ones that came a
+    /// little before it.
+    pub async fn room_for(&self, bytes: u64) -> Option<Turn> {
+        match (bytes > 0).then(|| self.try_enter(bytes))? {
+            Some(turn) => Some(turn),
+            None => Some(self.enter(bytes, Instant::now() + Duration::from_nanos(bytes)).await),
+        }
     }
 
     /// Waits until there is room and nobody waits who is due sooner. A request for more than the
@@ -80,7 +102,7 @@ impl Gate {
             state.waiting.pop_first();
         }
         let first = state.waiting.first_entry()?;
-        let units = first.get().0.min(state.capacity);
+        let units = first.get().0.min((state.most_for_one)(state.capacity));
         state.used = state.used.checked_add(units).filter(|used| *used <= state.capacity)?;
         Some((units, first.remove().1))
     }
@@ -96,8 +118,6 @@ impl Drop for Turn {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::FutureExt;
     use futures::future::join_all;
 

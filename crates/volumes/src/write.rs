@@ -9,15 +9,16 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tessera_disk::{COPIES, Error as DiskError, Fill, Object, VolumeId};
 use tessera_objects::{Error, Payload, Result};
+use tessera_runtime::headway::{self, Headway};
 use tessera_runtime::{background, random};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use crate::Volumes;
 use crate::link::{Link, Refusal};
 
 /// A holder that answers nothing for this long has stalled.
 pub(crate) const SILENCE: Duration = Duration::from_millis(1500);
-/// So has one whose server answers, but whose disk takes this long, and a second more for each of these.
+/// So has one whose server answers, but whose disk takes this long once the write has its turn, and a second more for each of these.
 pub(crate) const LONGEST_WRITE: Duration = Duration::from_secs(10);
 const LEAST_BYTES_PER_SECOND: u64 = 2 << 20;
 /// The checksum of a smaller object takes less time than the way to another thread.
@@ -55,11 +56,16 @@ impl Volumes {
         object: Object,
     ) -> Result<Fill> {
         let sending = Duration::from_secs(object.summary().bytes / LEAST_BYTES_PER_SECOND);
+        let (began, queueing) = (Instant::now(), Headway::default());
+        let put = queueing.watch(holder.call(async |disk| disk.put(id, name, object).await));
+        let waited_ms = || queueing.last().map_or(0, |at| (at - began).as_millis() as u64);
         let answer = tokio::select! {
             biased;
-            answer = holder.call(async |disk| disk.put(id, name, object).await) => answer,
+            answer = headway::behind(waited_ms, put) => answer,
             () = holder.until_silent(SILENCE) => Err(DiskError::unavailable("it does not answer")),
-            () = sleep(LONGEST_WRITE + sending) => Err(DiskError::unavailable("it has stalled")),
+            () = after_its_turn(&queueing, LONGEST_WRITE + sending) => {
+                Err(DiskError::unavailable("it has stalled"))
+            }
         };
         answer.map_err(|error| {
             let cause = format!("disk {}: {error}", holder.id);
@@ -72,5 +78,17 @@ impl Volumes {
             tracing::debug!(cause, name, "a write needs another volume");
             Error::NeedsNewKey { cause }
         })
+    }
+}
+
+/// Returns once a write has had its turn for `time`. While it waits in a queue that moves, its line notes headway.
+async fn after_its_turn(queueing: &Headway, time: Duration) {
+    let began = Instant::now();
+    loop {
+        let last = queueing.last();
+        sleep_until(last.map_or(began, |at| at + headway::INTERVAL) + time).await;
+        if queueing.last() == last {
+            return;
+        }
     }
 }

@@ -1,10 +1,12 @@
 //! Who a call is from, and whether they still wait for it.
 //!
-//! A disk that is behind would stay so if it went on reading for callers who have turned elsewhere.
+//! A disk that is behind would stay so if it went on working for callers who have turned elsewhere.
 
+use std::future::pending;
 use std::pin::pin;
 
 use futures::FutureExt;
+use tessera_places::Sender;
 use tokio::io::AsyncBufReadExt;
 
 use super::Connection;
@@ -20,7 +22,11 @@ pub(super) struct Caller<'a> {
 
 #[tessera_runtime::boxed]
 impl Caller<'_> {
-    /// Waits for a `turn`, and gives it up if the caller has left meanwhile.
+    pub(super) fn sender(&self) -> Sender {
+        if self.rights == Rights::Delete { Sender::Deleter } else { Sender::Writer }
+    }
+
+    /// Waits for a `turn`, and gives it up if the caller leaves meanwhile.
     pub(super) async fn wait_for<T: Send>(
         &mut self,
         turn: impl Future<Output = T> + Send,
@@ -29,17 +35,25 @@ impl Caller<'_> {
         if let Some(turn) = turn.as_mut().now_or_never() {
             return Ok(turn);
         }
-        let turn = turn.await;
-        if self.has_left() { Err(Error::Busy) } else { Ok(turn) }
+        tokio::select! {
+            biased;
+            () = self.until_left() => Err(Error::Busy),
+            turn = turn => Ok(turn),
+        }
     }
 
-    fn has_left(&mut self) -> bool {
-        let more = async {
-            if let Some(opened) = &mut self.unproved {
-                opened.receive_proofs(self.connection).await?;
-            }
-            self.connection.fill_buf().await.map(<[u8]>::len)
-        };
-        matches!(more.now_or_never(), Some(Ok(0) | Err(_)))
+    pub(super) fn has_left(&mut self) -> bool {
+        self.until_left().now_or_never().is_some()
+    }
+
+    async fn until_left(&mut self) {
+        if let Some(opened) = &mut self.unproved
+            && opened.receive_proofs(self.connection).await.is_err()
+        {
+            return;
+        }
+        if let Ok([_, ..]) = self.connection.fill_buf().await {
+            pending().await
+        }
     }
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessera_objects::Payload;
+use tessera_runtime::headway;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -22,7 +23,8 @@ use crate::{
 };
 
 const CONNECT_TIME: Duration = Duration::from_secs(5);
-/// Callers that have somewhere else to turn give up far sooner.
+/// Callers that have somewhere else to turn give up far sooner. A write has no such limit, since it may
+/// wait in a long queue. Its caller sets one, and goes by the [`headway`] that is noted meanwhile.
 const CALL_TIME: Duration = Duration::from_secs(300);
 /// Half of what the server allows.
 const IDLE_TIME: Duration = Duration::from_secs(60);
@@ -103,7 +105,7 @@ impl WireConnector {
     pub async fn disks_at(&self, address: &str) -> Result<Vec<Description>> {
         match self.exchange(address, Call::Census, Payload::new()).await? {
             (Answer::Census(disks), _) => Ok(disks),
-            (Answer::Disk(_), _) => Err(Error::unavailable("it sent the wrong kind of reply")),
+            _ => Err(Error::unavailable("it sent the wrong kind of reply")),
         }
     }
 
@@ -127,7 +129,8 @@ impl WireConnector {
                 }
             };
             let unsent = (!is_sent).then_some(&body);
-            match limited(CALL_TIME, converse(&mut connection, &call, unsent)).await {
+            let limit = if call.is_write() { Duration::MAX } else { CALL_TIME };
+            match limited(limit, converse(&mut connection, &call, unsent)).await {
                 Ok(answer) => {
                     self.keep(address, connection);
                     return Ok(answer);
@@ -191,8 +194,13 @@ async fn converse(
     call: &Call,
     unsent_body: Option<&Payload>,
 ) -> io::Result<(Answer, Payload)> {
-    if let Some(body) = unsent_body {
-        message::send(connection, call, body, call.is_checked()).await?;
+    match unsent_body {
+        // The server reads it only once it has the memory.
+        Some(body) if call.is_write() => {
+            message::send_within(Duration::MAX, connection, call, body, call.is_checked()).await?;
+        }
+        Some(body) => message::send(connection, call, body, call.is_checked()).await?,
+        None => {}
     }
     let (answer, pending) = message::receive_head(connection, MAX_OBJECT_BYTES).await?;
     Ok((answer, message::receive_body(connection, pending, call.is_checked()).await?))
@@ -208,9 +216,35 @@ impl Connector for WireConnector {
 #[tessera_runtime::boxed]
 impl Line for WireLine {
     async fn call(&self, request: Request, body: Payload) -> Result<(Reply, Payload)> {
-        match self.connector.exchange(&self.address, Call::Disk(self.id, request), body).await? {
+        let written = match &request {
+            Request::Put { name, .. } if headway::is_watched() => Some(name.clone()),
+            _ => None,
+        };
+        let exchange = self.connector.exchange(&self.address, Call::Disk(self.id, request), body);
+        let answer = tokio::select! {
+            biased;
+            answer = exchange => answer?,
+            () = self.note_headway(written.as_deref().unwrap_or_default()), if written.is_some() => {
+                unreachable!("it never returns")
+            }
+        };
+        match answer {
             (Answer::Disk(reply), body) => Ok((reply?, body)),
-            (Answer::Census(_), _) => Err(Error::unavailable("it sent the wrong kind of reply")),
+            _ => Err(Error::unavailable("it sent the wrong kind of reply")),
+        }
+    }
+}
+
+impl WireLine {
+    /// Notes headway for as long as a write waits in a queue that moves. An older server hangs up on the question.
+    async fn note_headway(&self, name: &str) {
+        loop {
+            sleep(headway::INTERVAL).await;
+            let question = Call::IsQueued(self.id, name.to_owned());
+            let answer = self.connector.exchange(&self.address, question, Payload::new());
+            if let Ok((Answer::IsQueued(true), _)) = answer.await {
+                headway::note();
+            }
         }
     }
 }

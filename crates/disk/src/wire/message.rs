@@ -46,6 +46,17 @@ pub(super) async fn send(
     body: &Payload,
     is_checked: bool,
 ) -> io::Result<()> {
+    send_within(LONGEST_STALL, connection, head, body, is_checked).await
+}
+
+/// The same, if the other end may stand still for as long as `stall`.
+pub(super) async fn send_within(
+    stall: Duration,
+    connection: &mut Connection,
+    head: &impl Serialize,
+    body: &Payload,
+    is_checked: bool,
+) -> io::Result<()> {
     let head = postcard::to_stdvec(head).expect("heads serialize");
     let parts = || body.iter().map(|part| &part[..]).filter(|part| !part.is_empty());
     let of_body = if is_checked { checksum(parts()) } else { 0 };
@@ -56,12 +67,12 @@ pub(super) async fn send(
     let mut rest = &mut slices[..];
     while !rest.is_empty() {
         let step = connection.write_vectored(&rest[..rest.len().min(MOST_SLICES)]);
-        match timeout(LONGEST_STALL, step).await?? {
+        match timeout(stall, step).await?? {
             0 => return Err(ErrorKind::WriteZero.into()),
             written => IoSlice::advance_slices(&mut rest, written),
         }
     }
-    timeout(LONGEST_STALL, connection.flush()).await?
+    timeout(stall, connection.flush()).await?
 }
 
 /// Waits for as long as the caller likes for a message to begin.

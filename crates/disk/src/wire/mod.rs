@@ -5,6 +5,7 @@
 mod caller;
 mod client;
 mod greeting;
+mod lanes;
 mod message;
 mod metrics;
 mod server;
@@ -33,12 +34,18 @@ enum Call {
     Disk(DiskId, Request),
     /// Which disks the server has.
     Census,
+    /// Whether a write of this name waits for its turn at a disk that is getting through its writes.
+    IsQueued(DiskId, String),
 }
 
 impl Call {
     /// Whether it does no harm if someone who overheard it sends it again.
     fn is_read(&self) -> bool {
         matches!(self, Self::Disk(_, Request::Get { .. } | Request::Load { .. }))
+    }
+
+    fn is_write(&self) -> bool {
+        matches!(self, Self::Disk(_, Request::Put { .. }))
     }
 
     /// Whether the wire must check its bodies. An object is put with its writer's checksum, and whoever reads
@@ -52,4 +59,5 @@ impl Call {
 enum Answer {
     Disk(Result<Reply>),
     Census(Vec<Description>),
+    IsQueued(bool),
 }

@@ -1,7 +1,4 @@
-//! The disk server's end of the wire, with its limits.
-//!
-//! Each disk has its own turns for each kind of call. So a disk that hangs takes no thread from the
-//! others, and a pull never waits for a turn behind a write or a repair.
+//! The disk server's end of the wire. Each disk's limits are in `lanes.rs`.
 
 use std::io;
 use std::sync::Arc;
@@ -9,17 +6,16 @@ use std::time::Duration;
 
 use prometheus_client::registry::Registry;
 use tessera_objects::Payload;
-use tessera_places::Sender;
 use tessera_runtime::{Gate, Turn};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::caller::Caller;
 use super::greeting::{self, Opened, Rights};
+use super::lanes::{Lanes, Queued};
 use super::message::Pending;
 use super::metrics::Metrics;
 use super::{Answer, Call, Connection, Key, Stream, buffered, message};
@@ -28,16 +24,12 @@ use crate::{Bay, DiskId, Error, MAX_OBJECT_BYTES, Reply, Request, Result};
 
 const GREETING_TIME: Duration = Duration::from_secs(5);
 const IDLE_TIME: Duration = Duration::from_secs(120);
-/// How long a call may wait for its turn at a disk.
+/// How long a call other than a write may wait for its turn at a disk.
 const QUEUE_TIME: Duration = Duration::from_secs(60);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 const MOST_REQUEST_BYTES: usize = 4096;
 /// A read with no end is usually of a manifest. Only if it is longer than this is room made for any object.
 const OPEN_READ_BYTES: u64 = 4 << 20;
-/// Calls at once on one disk: reads, writes, checks of whole objects, repairs, all others, the logs, inspections,
-/// and questions about its load, which take no thread. The logs get many, since every node asks there who owns
-/// the cell. Those calls share one read of the label, and the shelf limits the threads of all others.
-const TURNS: [usize; 8] = [32, 16, 8, 2, 16, 1024, 16, 64];
 
 /// Gives the certificate in use, which may be renewed.
 pub type Acceptor = Arc<dyn Fn() -> TlsAcceptor + Send + Sync>;
@@ -53,40 +45,17 @@ pub struct ServerSettings {
     pub tls: Option<Acceptor>,
     /// Further connections are closed at once.
     pub max_connections: usize,
-    /// For the bytes of calls under way. Half is for reads and half for writes, and further calls wait.
+    /// For the bytes of calls under way. Each disk has a share of its own, and further calls wait.
     pub memory_bytes: u64,
 }
 
 /// Serves any number of disks at one address.
 pub struct Server {
-    bays: Vec<(Arc<Bay>, [Semaphore; TURNS.len()])>,
+    bays: Vec<(Arc<Bay>, Lanes)>,
     settings: ServerSettings,
-    incoming: Gate,
-    outgoing: Gate,
+    /// Memory for the bodies of calls that name none of its disks. They come in one at a time.
+    strays: Gate,
     metrics: Metrics,
-}
-
-fn kind_of(request: &Request) -> usize {
-    match request {
-        Request::Get { .. } | Request::Stamp { .. } => 0,
-        Request::Put { .. } => 1,
-        Request::Verify { .. } => 2,
-        Request::Mend { .. } => 3,
-        // No listing or sealing of volumes may hold up the logs.
-        Request::AskPlace => 5,
-        Request::Inspect { .. } => 6,
-        Request::Load { .. } => 7,
-        _ => 4,
-    }
-}
-
-/// A short call passes long ones that came a little before it.
-async fn room_in(gate: &Gate, bytes: u64) -> Option<Turn> {
-    match (bytes, gate.try_enter(bytes)) {
-        (0, _) => None,
-        (_, Some(turn)) => Some(turn),
-        _ => Some(gate.enter(bytes, Instant::now() + Duration::from_nanos(bytes)).await),
-    }
 }
 
 #[tessera_runtime::boxed]
@@ -97,9 +66,8 @@ impl Server {
     /// A server of whatever disks are in these bays. Someone else must [tend](Bay::tend) them.
     pub fn new(bays: &[Arc<Bay>], settings: ServerSettings) -> Arc<Self> {
         let metrics = Metrics::default();
-        let bays = bays.iter().map(|bay| (bay.clone(), TURNS.map(Semaphore::new))).collect();
-        let [incoming, outgoing] = [(); 2].map(|()| Gate::new(settings.memory_bytes / 2));
-        Arc::new(Self { bays, settings, incoming, outgoing, metrics })
+        let bays = bays.iter().cloned().zip(Lanes::of(bays.len(), settings.memory_bytes)).collect();
+        Arc::new(Self { bays, settings, strays: Gate::new(1), metrics })
     }
 
     /// Adds its calls, bytes, connections and disks, under `disk_server_`.
@@ -184,30 +152,79 @@ impl Server {
         rights: Rights,
     ) -> io::Result<()> {
         let (began, is_checked) = (Instant::now(), Call::is_checked(&call));
-        let _incoming = self.bays.iter().find_map(|(bay, _)| match &call {
-            Call::Disk(disk, request) => bay.expect(*disk, request, pending.bytes),
-            Call::Census => None,
-        });
-        let _room_for_request = room_in(&self.incoming, pending.bytes as u64).await;
-        let body = match call {
-            Call::Disk(_, Request::Put { .. }) => {
-                Body::Framed(message::receive_object(connection, pending).await?)
-            }
-            _ => Body::Plain(message::receive_body(connection, pending, is_checked).await?),
+        let found = match &call {
+            Call::Disk(disk, request) => self.find(*disk).map(|found| (*disk, request, found)),
+            Call::Census | Call::IsQueued(..) => None,
         };
-        let Call::Disk(disk, request) = call else {
-            let census = self.bays.iter().filter_map(|(bay, _)| bay.describe()).collect();
-            return message::send(connection, &Answer::Census(census), &Payload::new(), true).await;
+        let (bytes, mut queued) = (pending.bytes as u64, None);
+        let _incoming = found.and_then(|(disk, it, (bay, _))| bay.expect(disk, it, pending.bytes));
+        let _room_for_request = match found {
+            Some((_, request @ Request::Put { name, .. }, (_, lanes))) => {
+                queued = Some(lanes.queue(name));
+                let room = lanes.behind_writes(lanes.memory_for(request).take(bytes)).await;
+                // Its body stands before any answer, so only hanging up can refuse it.
+                room.ok_or_else(|| io::Error::other("the disk's writes hang"))?
+            }
+            Some((_, request, (_, lanes))) => lanes.memory_for(request).take(bytes).await,
+            None => self.strays.room_for(bytes).await,
+        };
+        let body = match call.is_write() {
+            true => Body::Framed(message::receive_object(connection, pending).await?),
+            false => Body::Plain(message::receive_body(connection, pending, is_checked).await?),
+        };
+        let (disk, request) = match call {
+            Call::Disk(disk, request) => (disk, request),
+            Call::Census => {
+                let census = self.bays.iter().filter_map(|(bay, _)| bay.describe()).collect();
+                let answer = Answer::Census(census);
+                return message::send(connection, &answer, &Payload::new(), true).await;
+            }
+            Call::IsQueued(disk, name) => {
+                let answer =
+                    Answer::IsQueued(self.find(disk).is_some_and(|it| it.1.is_queued(&name)));
+                return message::send(connection, &answer, &Payload::new(), true).await;
+            }
         };
         let name = request.name();
         let mut caller = Caller { connection, unproved, rights };
-        let answer = self.answer(disk, request, body, &mut caller).await;
+        let answer = match queued {
+            Some(queued) => {
+                let written = self.write(disk, request, (body, bytes), queued, &mut caller).await;
+                written.map(|answer| (answer, None))
+            }
+            None => self.answer(disk, request, body, &mut caller).await,
+        };
         let (reply, body, _room_for_reply) = match answer {
             Ok(((reply, body), room)) => (Ok(reply), body, room),
             Err(error) => (Err(error), Payload::new(), None),
         };
         self.metrics.called(name, &reply, began, (pending.bytes, body.content_length()));
         message::send(connection, &Answer::Disk(reply), &body, is_checked).await
+    }
+
+    fn find(&self, disk: DiskId) -> Option<&(Arc<Bay>, Lanes)> {
+        self.bays.iter().find(|(bay, _)| bay.id() == Some(disk))
+    }
+
+    async fn write(
+        &self,
+        disk: DiskId,
+        request: Request,
+        (body, bytes): (Body, u64),
+        queued: Queued<'_>,
+        caller: &mut Caller<'_>,
+    ) -> Result<(Reply, Payload)> {
+        let (bay, lanes) = self.find(disk).ok_or(Error::NoSuchDisk { disk })?;
+        let passage = caller.wait_for(lanes.behind_writes(lanes.writes.enter(bytes))).await?;
+        let passage = passage.ok_or_else(|| Error::unavailable("its writes hang"))?;
+        // It may have left while it waited for memory.
+        if caller.has_left() {
+            return Err(Error::Busy);
+        }
+        drop(queued);
+        let answer = bay.pass_on(disk, request, body, caller.sender()).await;
+        passage.end(answer.is_ok());
+        answer
     }
 
     /// The reply holds its room until it has been sent.
@@ -221,8 +238,10 @@ impl Server {
         let mut room = None;
         match &request {
             Request::Get { volume, name, range, may_decline } => {
+                let (_, lanes) = self.find(disk).ok_or(Error::NoSuchDisk { disk })?;
+                let memory = lanes.memory_for(&request);
                 if range.end > MAX_OBJECT_BYTES as u64 {
-                    let room = room_in(&self.outgoing, OPEN_READ_BYTES).await;
+                    let room = caller.wait_for(memory.take(OPEN_READ_BYTES)).await?;
                     let range = range.start..range.start.saturating_add(OPEN_READ_BYTES);
                     let first = Request::Get {
                         volume: *volume,
@@ -238,8 +257,8 @@ impl Server {
                 }
                 let bytes = range.end.min(MAX_OBJECT_BYTES as u64).saturating_sub(range.start);
                 room = match may_decline {
-                    true => Some(self.outgoing.try_enter(bytes).ok_or(Error::Busy)?),
-                    false => caller.wait_for(room_in(&self.outgoing, bytes)).await?,
+                    true => Some(memory.try_take(bytes).ok_or(Error::Busy)?),
+                    false => caller.wait_for(memory.take(bytes)).await?,
                 };
             }
             Request::Delete { .. } if caller.rights != Rights::Delete => {
@@ -257,21 +276,15 @@ impl Server {
         body: Body,
         caller: &mut Caller<'_>,
     ) -> Result<(Reply, Payload)> {
-        let found = self.bays.iter().find(|(bay, _)| bay.id() == Some(disk));
-        let (bay, turns) = found.ok_or(Error::NoSuchDisk { disk })?;
-        let turns = &turns[kind_of(&request)];
+        let (bay, lanes) = self.find(disk).ok_or(Error::NoSuchDisk { disk })?;
+        let turns = lanes.turns_for(&request);
         if matches!(request, Request::Get { may_decline: true, .. })
             && turns.available_permits() == 0
         {
             return Err(Error::Busy);
         }
-        let turn = timeout(QUEUE_TIME, turns.acquire());
-        let turn = match request {
-            Request::Get { .. } => caller.wait_for(turn).await?,
-            _ => turn.await,
-        };
+        let turn = caller.wait_for(timeout(QUEUE_TIME, turns.acquire())).await?;
         let _turn = turn.map_err(|_| Error::unavailable("it is overloaded, or hangs"))?;
-        let sender = if caller.rights == Rights::Delete { Sender::Deleter } else { Sender::Writer };
-        bay.pass_on(disk, request, body, sender).await
+        bay.pass_on(disk, request, body, caller.sender()).await
     }
 }

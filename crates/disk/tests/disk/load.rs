@@ -10,11 +10,14 @@ use futures::stream::BoxStream;
 use tessera_disk::*;
 use tessera_objects::{Bucket, MemoryBucket, Payload};
 use tessera_places::{LocalDirectory, Member, PlacesBucket};
+use tessera_runtime::headway::Headway;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::rig::*;
 use crate::wire::Place;
+
+const MIB: usize = 1 << 20;
 
 /// Never ends a read or a write of an object whose name has `stuck` in it, and counts those.
 struct Sticking(MemoryBucket, Semaphore);
@@ -65,13 +68,26 @@ async fn rig() -> (Rig, Arc<Sticking>) {
     (rig, files)
 }
 
-/// The first disk, as a gateway reaches it: over the wire, and without the second key.
+/// The first two disks, as a gateway reaches them: over the wire, and without the second key.
+async fn served_with(rig: &Rig, memory_bytes: u64) -> [Arc<dyn Disk>; 2] {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let settings = ServerSettings { memory_bytes, ..server_settings() };
+    tokio::spawn(Server::new(&rig.bays[..2], settings).serve(listener));
+    let connector = WireConnector::new(ClientSettings { delete_key: None, ..client_settings() });
+    [0, 1].map(|number| {
+        let mut record = rig.record(number);
+        record.site.address = address.clone();
+        connector.as_ref().unwrap().connect(&record)
+    })
+}
+
 async fn served(rig: &Rig) -> Arc<dyn Disk> {
-    let (listener, mut record) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), rig.record(0));
-    record.site.address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(Server::new(&rig.bays[..1], server_settings()).serve(listener));
-    let settings = ClientSettings { delete_key: None, ..client_settings() };
-    WireConnector::new(settings).unwrap().connect(&record)
+    served_with(rig, server_settings().memory_bytes).await[0].clone()
+}
+
+async fn until_it_expects(disk: &dyn Disk, write_bytes: usize) {
+    while disk.load(None).await.unwrap().write_bytes != write_bytes as u64 {}
 }
 
 async fn beside(stuck: impl Future, test: impl Future<Output = ()>) {
@@ -89,6 +105,41 @@ async fn a_write_does_not_wait_in_the_line_of_reads() {
     beside(join_all((0..40).map(|_| disk.get(volume, "stuck", 0..9))), async {
         files.until_stuck(32).await;
         disk.put(volume, "a", object(5)).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_disk_that_hangs_leaves_memory_for_its_neighbour_and_for_the_logs() {
+    let (rig, files) = rig().await;
+    let (volume, [hanging, neighbour]) = (rig.volume().await, served_with(&rig, 8 << 20).await);
+    let writes = join_all((0..8).map(|_| hanging.put(volume, "stuck", object(2 * MIB))));
+    let reads = join_all((0..8).map(|_| hanging.get(volume, "stuck", 0..4 << 20)));
+    beside(futures::future::join(writes, reads), async {
+        files.until_stuck(2).await;
+        until_it_expects(&*hanging, 16 * MIB).await;
+        neighbour.put(volume, "a", object(3 * MIB)).await.unwrap();
+        assert!(neighbour.get(volume, "a", 0..4 << 20).await.unwrap() == content(3 * MIB));
+        hanging.ask_place(content(MIB)).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_write_in_the_queue_makes_headway_and_is_dropped_when_its_caller_leaves() {
+    let (rig, files) = rig().await;
+    let (volume, [disk, _]) = (rig.volume().await, served_with(&rig, 1 << 30).await);
+    let second = Headway::default();
+    beside(disk.put(volume, "stuck", object(64 * MIB)), async {
+        files.until_stuck(1).await;
+        beside(second.watch(disk.put(volume, "a", object(8 * MIB))), async {
+            while second.last().is_none() {
+                disk.load(None).await.unwrap();
+            }
+        })
+        .await;
+        until_it_expects(&*disk, 64 * MIB).await;
+        assert!(matches!(disk.stamp(volume, "a").await, Err(Error::NotFound { .. })));
     })
     .await;
 }

@@ -34,7 +34,7 @@ pub(crate) struct DiskServer {
     /// That certificate's private key, in PEM
     #[arg(long = "tls-key", env = "TESSERA_DISK_TLS_KEY", value_name = "FILE")]
     pub(crate) disk_tls_key: Option<PathBuf>,
-    /// Memory for the bytes of calls under way. Further calls wait
+    /// Memory for the bytes of calls under way. Each disk has a share, and can always take one pack each way
     #[arg(
         long = "memory",
         env = "TESSERA_DISK_MEMORY",

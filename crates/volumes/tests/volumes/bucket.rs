@@ -111,6 +111,15 @@ async fn a_holder_that_is_only_busy_is_waited_for() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_writes_deadline_starts_when_it_gets_its_turn() {
+    let (cluster, seconds) = (Cluster::start(3).await, Duration::from_secs);
+    cluster.set(1, Fault::Queue(seconds(600), seconds(9)));
+    put(&cluster.node(), 0).await.unwrap();
+    cluster.set(1, Fault::Queue(seconds(600), seconds(13)));
+    assert!(matches!(put(&cluster.node(), 1).await, Err(Error::NeedsNewKey { .. })));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_takes_under_a_second_with_two_holders_killed_or_frozen_and_the_next_no_time() {
     for (fault, broken) in [(Fault::Killed, 2), (Fault::Frozen, 2), (Fault::Stalled, 1)] {
         let cluster = Cluster::start(3).await;

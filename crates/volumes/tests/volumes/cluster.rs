@@ -14,7 +14,7 @@ use tessera_disk::{
 };
 use tessera_metadata::{MemoryEngine, Metadata};
 use tessera_objects::{Bucket, MemoryBucket, Payload, volume_in};
-use tessera_runtime::simulation;
+use tessera_runtime::{headway, simulation};
 use tessera_volumes::{Settings, Volumes};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -27,6 +27,8 @@ pub(crate) enum Fault {
     Slow(Duration),
     /// It declines what it may, and takes so long for the rest.
     Behind(Duration),
+    /// A write waits so long in a queue that moves, and then takes so long.
+    Queue(Duration, Duration),
     /// It says that it has so much to write.
     Writing(u64),
     Full,
@@ -159,8 +161,15 @@ impl Line for Faulty {
                 cluster.calls.lock().push((record.id, "waited in line"));
                 tokio::time::sleep(time).await
             }
+            (Some(Fault::Queue(wait, work)), Request::Put { .. }) => {
+                for _ in 0..wait.as_secs() / headway::INTERVAL.as_secs() {
+                    tokio::time::sleep(headway::INTERVAL).await;
+                    headway::note();
+                }
+                tokio::time::sleep(work).await
+            }
             (Some(Fault::Full), Request::Put { .. }) => return Err(Error::Full),
-            (Some(Fault::Full | Fault::Writing(_)), _) => {}
+            (Some(Fault::Full | Fault::Writing(_) | Fault::Queue(..)), _) => {}
         }
         cluster.traffic.lock().sent += body.content_length();
         if let Request::Put { is_read_back: true, .. } = request {

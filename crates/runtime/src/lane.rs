@@ -1,0 +1,221 @@
+//! The queue in front of an engine whose speed is unknown, such as a disk or the link to a bucket.
+//!
+//! Calls that share an engine all end late together. Given too many bytes at once, each would miss its
+//! deadline and be sent again. So a lane lets in only as many as the engine has lately moved in a
+//! *target* time, and a call's deadline starts when it enters. The rest wait for as long as the lane moves.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep};
+
+use crate::{Gate, Turn};
+
+const LEAST_WINDOW_BYTES: u64 = 2 << 20;
+/// The window grows to at most this many times what has been seen to pass, since a few bytes may only
+/// have gone into a cache.
+const GROWTH: f64 = 4.0;
+/// What is under way may take this many times as long as expected.
+const TOLERANCE: f64 = 3.0;
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How much a [`Lane`] lets in.
+#[derive(Clone, Debug)]
+pub struct LaneSettings {
+    /// The most calls at once.
+    pub calls: usize,
+    /// How long a call should take once it has entered.
+    pub target: Duration,
+    /// How many bytes enter at once while nothing is known of the engine.
+    pub first_window_bytes: u64,
+    /// After how long without an answer it has stalled, at the least and at the most.
+    pub patience: RangeInclusive<Duration>,
+}
+
+/// One such queue. Its callers must run [`apart`](crate::apart), or be tasks of their own.
+pub struct Lane {
+    settings: LaneSettings,
+    window: Gate,
+    slots: Semaphore,
+    state: Mutex<State>,
+}
+
+struct State {
+    window_bytes: u64,
+    /// Those that wait, and those that have entered.
+    callers: usize,
+    arrivals: u64,
+    /// The calls with bytes that have entered, by their numbers.
+    transfers: BTreeMap<u64, Transfer>,
+    /// When the engine last answered, or else got work after it had had none.
+    moved_at: Instant,
+}
+
+struct Transfer {
+    bytes: u64,
+    began: Instant,
+    /// What the engine has moved since then, for calls that have ended.
+    moved_bytes: f64,
+}
+
+/// A call that has entered its lane. If it is dropped, it says nothing of the engine.
+#[must_use]
+pub struct Passage<'a> {
+    lane: &'a Lane,
+    number: u64,
+    _room: Option<(Option<Turn>, SemaphorePermit<'a>)>,
+}
+
+impl Lane {
+    /// An empty lane.
+    pub fn new(settings: LaneSettings) -> Self {
+        let (window_bytes, moved_at) = (settings.first_window_bytes, Instant::now());
+        let state =
+            State { window_bytes, callers: 0, arrivals: 0, transfers: BTreeMap::new(), moved_at };
+        Self {
+            window: Gate::leaving_a_third(window_bytes),
+            slots: Semaphore::new(settings.calls),
+            state: state.into(),
+            settings,
+        }
+    }
+
+    /// Waits for the turn of a call that moves so many bytes.
+    pub async fn enter(&self, bytes: u64) -> Passage<'_> {
+        let mut passage = self.arrive();
+        let turn = self.window.room_for(bytes).await;
+        let slot = self.slots.acquire().await.expect("it is never closed");
+        passage._room = Some((turn, slot));
+        if bytes > 0 {
+            let transfer = Transfer { bytes, began: Instant::now(), moved_bytes: 0.0 };
+            self.state.lock().transfers.insert(passage.number, transfer);
+        }
+        passage
+    }
+
+    fn arrive(&self) -> Passage<'_> {
+        let mut state = self.state.lock();
+        if state.callers == 0 {
+            state.moved_at = Instant::now();
+        }
+        (state.callers, state.arrivals) = (state.callers + 1, state.arrivals + 1);
+        Passage { lane: self, number: state.arrivals, _room: None }
+    }
+
+    /// Whether it has work, and the engine has answered none for longer than that work can explain.
+    pub fn is_stalled(&self) -> bool {
+        let (state, LaneSettings { target, patience, .. }) = (self.state.lock(), &self.settings);
+        let under_way: u64 = state.transfers.values().map(|it| it.bytes).sum();
+        let windows = under_way as f64 / state.window_bytes as f64;
+        let patience =
+            target.mul_f64(TOLERANCE * windows).clamp(*patience.start(), *patience.end());
+        state.callers > 0 && state.moved_at.elapsed() >= patience
+    }
+
+    /// Returns once [it is](Self::is_stalled).
+    pub async fn until_stalled(&self) {
+        while !self.is_stalled() {
+            sleep(STALL_CHECK_INTERVAL).await;
+        }
+    }
+}
+
+impl Passage<'_> {
+    /// Ends a call, which the engine has answered or else failed.
+    pub fn end(self, is_answered: bool) {
+        let (mut state, target) = (self.lane.state.lock(), self.lane.settings.target);
+        let now = Instant::now();
+        if is_answered {
+            state.moved_at = now;
+        }
+        let Some(own) = state.transfers.remove(&self.number) else { return };
+        let (took, bytes) = (now - own.began, if is_answered { own.bytes as f64 } else { 0.0 });
+        for other in state.transfers.values_mut() {
+            other.moved_bytes += bytes * (now - other.began).div_duration_f64(took).min(1.0);
+        }
+        let rounds = target.div_duration_f64(took).min(GROWTH);
+        let shown_bytes = ((own.moved_bytes + bytes) * rounds) as u64;
+        // A prompt call may have had too little company to show all that the engine can do.
+        let least_bytes = if took <= target { state.window_bytes } else { LEAST_WINDOW_BYTES };
+        let window_bytes = shown_bytes.max(least_bytes);
+        if std::mem::replace(&mut state.window_bytes, window_bytes) != window_bytes {
+            self.lane.window.resize(window_bytes);
+        }
+    }
+}
+
+impl Drop for Passage<'_> {
+    fn drop(&mut self) {
+        let mut state = self.lane.state.lock();
+        state.callers -= 1;
+        state.transfers.remove(&self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::FutureExt;
+    use futures::future::join_all;
+
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn lane() -> Lane {
+        let (target, patience) = (3 * SECOND, 10 * SECOND..=40 * SECOND);
+        Lane::new(LaneSettings { calls: 16, target, first_window_bytes: 16 * MIB, patience })
+    }
+
+    /// The longest that a call took in its turn, and the time for all, on an engine that they share evenly.
+    async fn burst(lane: &Lane, bytes: u64, bytes_per_second: u64) -> (Duration, Duration) {
+        let (began, sharing) = (Instant::now(), Cell::new(0));
+        let call = async |_| {
+            let passage = lane.enter(bytes).await;
+            assert!(!lane.is_stalled());
+            sharing.set(sharing.get() + 1);
+            let (began, mut moved) = (Instant::now(), 0);
+            while moved < bytes {
+                let share = bytes_per_second / 100 / sharing.get();
+                sleep(SECOND / 100).await;
+                moved += share;
+            }
+            sharing.set(sharing.get() - 1);
+            passage.end(true);
+            began.elapsed()
+        };
+        (join_all((0..100).map(call)).await.into_iter().max().unwrap(), began.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_engine_is_kept_busy_and_ends_each_call_soon() {
+        let (longest, all) = burst(&lane(), 8 * MIB, 4 * MIB).await;
+        assert!(longest < 7 * SECOND && all < 205 * SECOND, "{longest:?} {all:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fast_engine_soon_gets_all_its_calls_and_one_that_slows_down_fewer() {
+        let lane = lane();
+        burst(&lane, 64 * MIB, 2000 * MIB).await;
+        assert!(join_all((0..16).map(|_| lane.enter(64 * MIB))).now_or_never().is_some());
+        burst(&lane, MIB, MIB).await;
+        assert!(burst(&lane, MIB, MIB).await.0 < 7 * SECOND);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_short_call_passes_a_long_one_and_only_a_lane_with_work_stalls() {
+        let lane = lane();
+        sleep(100 * SECOND).await;
+        let (began, long) = (Instant::now(), lane.enter(64 * MIB).await);
+        assert!(lane.enter(MIB).now_or_never().is_some());
+        lane.until_stalled().await;
+        assert_eq!(began.elapsed(), 36 * SECOND);
+        drop(long);
+        assert!(!lane.is_stalled());
+    }
+}
