@@ -7,7 +7,7 @@
 //! belongs to a process that has died, and is cleared by the next to start.
 
 use std::collections::HashSet;
-use std::fs::{self, File};
+use std::fs::{self, DirEntry, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
@@ -129,12 +129,13 @@ impl Bucket for DirectoryBucket {
     }
 
     fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>> {
-        let (root, prefix) = (self.0.root.clone(), prefix.to_owned());
+        let (directory, prefix) = (self.0.clone(), prefix.to_owned());
         let pages = stream::try_unfold(vec![String::new()], move |mut folders| {
-            let (root, prefix) = (root.clone(), prefix.clone());
+            let (directory, prefix) = (directory.clone(), prefix.clone());
             compute(move || {
                 let Some(folder) = folders.pop() else { return Ok(None) };
-                let objects = list_folder(&root, &folder, &prefix, &mut folders);
+                let objects =
+                    list_folder(&directory, &folder, &prefix, &mut folders, DirEntry::metadata);
                 let objects = objects.map_err(|error| failure(&folder, &error))?;
                 Ok(Some((stream::iter(objects).map(Ok), folders)))
             })
@@ -155,8 +156,15 @@ impl Staging {
         turn.lock()?;
         for entry in fs::read_dir(&checked)? {
             let folder = entry?.path();
-            if File::open(&folder)?.try_lock().is_ok() {
-                fs::remove_dir_all(folder)?;
+            let cleared = File::open(&folder).and_then(|it| match it.try_lock() {
+                Ok(()) => fs::remove_dir_all(&folder),
+                Err(_) => Ok(()),
+            });
+            match cleared {
+                Err(error) if is_damage(&error) => {
+                    tracing::warn!(%error, "a half-written object cannot be removed");
+                }
+                cleared => cleared?,
             }
         }
         let name = format!("{:016x}", random::<u64>());
@@ -250,7 +258,11 @@ impl Directory {
         if !self.durable_folders.lock().contains(folder) {
             let parent = folder.parent().expect("the root is durable");
             self.make_folder(parent)?;
-            fs::create_dir_all(folder)?;
+            // Making its parents too would make the root anew, beneath a disk that has been unmounted.
+            match fs::create_dir(folder) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists && folder.is_dir() => {}
+                made => made?,
+            }
             self.heir.give_folder(folder)?;
             sync_folder(parent)?;
             self.durable_folders.lock().insert(folder.to_owned());
@@ -276,21 +288,34 @@ fn sync_folder(folder: &Path) -> io::Result<()> {
 }
 
 /// The objects under `prefix` in one folder. Folders that may hold more are added to `folders`.
+/// A file whose inode is damaged is listed as empty, so that it hides no other and its readers find the damage.
 fn list_folder(
-    root: &Path,
+    directory: &Directory,
     folder: &str,
     prefix: &str,
     folders: &mut Vec<String>,
+    stat: impl Fn(&DirEntry) -> io::Result<fs::Metadata>,
 ) -> io::Result<Vec<(String, u64)>> {
     let mut objects = Vec::new();
-    for entry in fs::read_dir(root.join(folder))? {
+    for entry in fs::read_dir(directory.root.join(folder))? {
         let entry = entry?;
         let name = format!("{folder}{}", entry.file_name().to_string_lossy());
         // This passes over the staging folder, and `lost+found` on a disk of our own.
         if check_name(&name).is_err() || !(name.starts_with(prefix) || prefix.starts_with(&name)) {
             continue;
         }
-        match unless_missing(entry.metadata())? {
+        let found = match unless_missing(stat(&entry)) {
+            Err(error)
+                if is_damage(&error)
+                    && entry.file_type().is_ok_and(|it| it.is_file())
+                    && directory.takes_writes() =>
+            {
+                objects.extend(name.starts_with(prefix).then_some((name, 0)));
+                continue;
+            }
+            found => found?,
+        };
+        match found {
             Some(found) if found.is_dir() => folders.push(name + "/"),
             Some(found) if name.starts_with(prefix) => objects.push((name, found.len())),
             _ => {}
@@ -324,5 +349,30 @@ fn failure(name: &str, error: &io::Error) -> Error {
             Error::Misconfigured { cause }
         }
         _ => Error::Unavailable { cause },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_with_a_damaged_inode_is_listed_as_empty_and_hides_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let bucket = DirectoryBucket::open(folder.path()).unwrap();
+        for name in ["8f/bad", "8f/good"] {
+            bucket.put(name, "bytes".into()).await.unwrap();
+        }
+        let list = |error: Errno| {
+            let stat = |entry: &DirEntry| match entry.file_name() == "bad" {
+                true => Err(error.into()),
+                false => entry.metadata(),
+            };
+            list_folder(&bucket.0, "8f/", "", &mut Vec::new(), stat)
+        };
+        let mut listing = list(Errno::BADMSG).unwrap();
+        listing.sort();
+        assert_eq!(listing, [("8f/bad".into(), 0), ("8f/good".into(), 5)]);
+        assert!(list(Errno::STALE).is_err());
     }
 }

@@ -142,6 +142,8 @@ async fn nothing_is_stored_in_the_place_of_an_unmounted_disk() {
     bucket.put("8f/first", "first".into()).await.unwrap();
     fs::rename(&root, &away).unwrap();
     bucket.put("8f/next", "next".into()).await.unwrap_err();
+    bucket.put("new/next", "next".into()).await.unwrap_err();
+    assert!(!root.exists());
     fs::create_dir(&root).unwrap();
     bucket.put("8f/next", "next".into()).await.unwrap_err();
 

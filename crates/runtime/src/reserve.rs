@@ -21,6 +21,8 @@ const PART_OF_DISK: u64 = 8;
 const MOST_BYTES: u64 = 256 << 20;
 /// The file holds half of the reserve, up to this much. SQLite's log grows to about 4 MiB.
 const MOST_HELD_BYTES: u64 = 8 << 20;
+/// The same part of a disk's inodes is kept, up to so many.
+const MOST_INODES: u64 = 4096;
 /// What is always left for records, even by a compaction.
 const RECORDS_BYTES: u64 = 2 << 20;
 /// A write up to this size is taken for a record, and may have the very last of the disk.
@@ -78,21 +80,26 @@ impl Reserve {
 
     /// The size of the disk, and how much of it ordinary writes may still take.
     pub fn total_and_free_bytes(&self) -> io::Result<(u64, u64)> {
-        let (total, free, reserve) = self.measure()?;
-        Ok((total, free.saturating_sub(reserve)))
+        let (total, free, reserve, has_inodes) = self.measure()?;
+        Ok((total, if has_inodes { free.saturating_sub(reserve) } else { 0 }))
     }
 
-    /// The disk's size, what is free of it, and the reserve.
-    fn measure(&self) -> io::Result<(u64, u64, u64)> {
+    /// The disk's size, what is free of it, the reserve, and whether it has inodes beyond the reserve's.
+    fn measure(&self) -> io::Result<(u64, u64, u64, bool)> {
         let disk = fstatvfs(&self.folder)?;
         let [total, free] =
             [disk.f_blocks, disk.f_bavail].map(|it| it.saturating_mul(disk.f_frsize));
-        Ok((total, free, MOST_BYTES.min(total / PART_OF_DISK)))
+        // A file system that makes inodes as it needs them reports none at all.
+        let has_inodes = disk.f_favail >= MOST_INODES.min(disk.f_files / PART_OF_DISK);
+        Ok((total, free, MOST_BYTES.min(total / PART_OF_DISK), has_inodes))
     }
 
     /// Says whether the current task may write so many bytes. If not, the error is `StorageFull`.
     pub fn admit(&self, bytes: u64) -> io::Result<()> {
-        let (_, free, reserve) = self.measure()?;
+        let (_, free, reserve, has_inodes) = self.measure()?;
+        if !has_inodes && !Self::is_open() {
+            return Err(ErrorKind::StorageFull.into());
+        }
         let to_hold = MOST_HELD_BYTES.min(reserve / 2);
         let held =
             self.held.as_ref().map_or(Ok(to_hold), |file| file.metadata().map(|it| it.len()))?;
