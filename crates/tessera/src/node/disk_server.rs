@@ -31,7 +31,7 @@ use super::process::{self, StopSignals};
 use super::tls::{self, Tls};
 use crate::exit::failure;
 use crate::output::Output;
-use crate::settings::{DiskServer, file};
+use crate::settings::{DiskServer, file, is_in_container};
 
 /// A disk that takes longer to open is served later, and holds up no other.
 const LOAD_TIME: Duration = Duration::from_secs(10);
@@ -63,6 +63,16 @@ async fn serve(settings: &DiskServer, output: Output) -> Result<()> {
     let invalid = |fix: &str| Err(failure(ErrorKind::Invalid, fix));
     if settings.disk.is_empty() {
         return invalid("name the folder of each disk with --disk");
+    }
+    match settings.machine.as_deref().map(str::trim) {
+        Some("") => return invalid("--machine must not be empty"),
+        None if is_in_container() => {
+            return invalid(
+                "in a container, name the host with --machine or TESSERA_MACHINE; \
+                 otherwise all three copies of a pack could lie on it",
+            );
+        }
+        _ => {}
     }
     if settings.disk_mark_interval.is_zero() {
         return invalid("--mark-interval must be longer than 0s");

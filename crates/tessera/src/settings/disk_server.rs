@@ -19,7 +19,7 @@ pub(crate) struct DiskServer {
     /// The HOST:PORT at which they reach it [default: --listen, with the host's name for 0.0.0.0]
     #[arg(long = "advertise", env = "TESSERA_DISK_ADVERTISE", value_name = "ADDRESS")]
     pub(crate) disk_advertise: Option<String>,
-    /// No two copies lie on one machine, so give all its servers the same name [default: the host's name]
+    /// No two copies lie on one machine, so give all its servers the same name [default: the host's name, except in a container]
     #[arg(long, env = "TESSERA_MACHINE", value_name = "NAME")]
     pub(crate) machine: Option<String>,
     /// The machine's rack or zone. Copies lie in different ones where they can

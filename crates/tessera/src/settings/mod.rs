@@ -38,7 +38,11 @@ pub(crate) const ADMIN_TOKEN_FILE: &str = "admin-token";
 /// The image asks for other defaults. If it set the settings' own variables, those would override
 /// a configuration file.
 fn default_of(usual: &'static str, in_container: &'static str) -> &'static str {
-    if std::env::var_os("TESSERA_IN_CONTAINER").is_some() { in_container } else { usual }
+    if is_in_container() { in_container } else { usual }
+}
+
+pub(crate) fn is_in_container() -> bool {
+    std::env::var_os("TESSERA_IN_CONTAINER").is_some()
 }
 
 /// Everything about a node that can be set.
