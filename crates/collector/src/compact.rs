@@ -37,6 +37,13 @@ impl Run<'_> {
             return Ok(());
         };
         let Some(compacted) = compacted else {
+            // A disk sends no object whole that has a bad frame in it, even among the dead chunks.
+            // The next run compacts what is saved here, and the damage then leaves the volume.
+            if self.store.objects().has_volumes(record.object.cell)
+                && self.store.save_what_is_readable(&pack, survivors).await.is_ok()
+            {
+                return Ok(());
+            }
             // This does nothing if another collector merely got here first.
             return Ok(self.store.report_damage(&pack, record).await?);
         };

@@ -188,7 +188,7 @@ impl Store {
 
     /// Asks for each missing chunk by its range, as a reader would. A bucket that fails to send an
     /// object whole may still send those.
-    async fn gather_singly(
+    pub(crate) async fn gather_singly(
         &self,
         found: &mut Found,
         (pack, record): (&Hash, &PackRecord),

@@ -11,6 +11,7 @@ use tessera_objects::{Error as ObjectsError, ObjectKey};
 use tessera_runtime::ErrorKind;
 
 use super::reader::{PackReader, table_of};
+use crate::found::Found;
 use crate::{PackRecord, Result, Store};
 
 /// How often an object is asked for.
@@ -87,7 +88,7 @@ impl Store {
                 unread.silent_copies += 1;
                 continue;
             }
-            match self.unreadable_in(*pack, object, record.present.clone()).await {
+            match self.unreadable_in(*pack, record, object).await {
                 Ok(chunks) => {
                     unread.damaged_copies += usize::from(!chunks.is_empty());
                     unread.chunks = unread.chunks.intersection(&chunks);
@@ -106,13 +107,20 @@ impl Store {
     async fn unreadable_in(
         &self,
         pack: Hash,
+        record: &PackRecord,
         object: &ObjectKey,
-        mut unread: ChunkSet,
     ) -> Result<ChunkSet> {
+        let mut unread = record.present.clone();
         for _ in 0..ATTEMPTS {
             let answer = self.objects().get_whole(object).await;
             // The bucket has made its own attempts, which on S3 take half a minute.
             if let Err(ObjectsError::Unreadable { .. }) = answer {
+                // A disk fails any read that has a bad frame in it, at once, and sends the other chunks.
+                if self.objects().has_volumes(object.cell) {
+                    let mut found = Found::default();
+                    self.gather_singly(&mut found, (&pack, record), object, &unread).await?;
+                    unread = unread.difference(&found.chunks());
+                }
                 break;
             }
             let Some(bytes) = if_found(answer)? else { continue };
