@@ -47,7 +47,7 @@ An absence needs two holders that have proved their age.
 
 Each is a `LIMIT_` that `THOROUGH=1 models/check` shows to be real.
 
-- Two holders of one volume that both lose writes since their last mark can hide an object. The timer bounds that window, and holders should compare listings when they scrub.
+- Two holders of one volume that both lose writes since their last mark can hide an object. The timer bounds that window, and [no such copy counts](evidence-for-copies.md) until it has been compared with the third.
 - One such rollback can hide a log's entry from a reader who asks only three places. A restore should therefore ask all five.
 
 The models leave out rot, which the pack's own hashes find; a full disk; zones; and authentication. `volume.pml` has one object, and runs its deleter only beside one repairer, because everything together took 62 million states.

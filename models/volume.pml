@@ -7,7 +7,8 @@
  *
  * Two faults happen. Disks are lost for good or store wrong bytes that nobody reads back, and at most one fault is unseen: disk 0 restarts
  * without its latest synced writes, or a clone takes its place while the writer still reaches the
- * original. disk_age.pml shows that every other old, empty or swapped disk is found out.
+ * original. disk_age.pml shows that every other old, empty or swapped disk is found out, and volume_evidence.pml
+ * that no copy counts after such a fault until it is whole again.
  *
  * Three things must hold.
  * 1. While the object is acknowledged and needed, a disk that the record names has it.
@@ -107,7 +108,7 @@ proctype repairer(byte spare) {
   atomic { asked = asked | holders & 24 };   /* a spare is born sealed */
   list(0); list(1); list(2); list(3); list(4);
 #endif
-  /* What no holder can send is skipped only if no record, intent or trash entry names it. */
+  /* What no holder can send is skipped only if no record or intent names it. */
   atomic {
     asked = 0;
     if

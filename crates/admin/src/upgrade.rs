@@ -6,6 +6,7 @@
 //! Invariant (saved, reachable): no node serves a store below [`FormatLevel::OLDEST_SERVED`], so the
 //! formats up to that level are written without asking.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -27,6 +28,8 @@ pub struct Upgrade {
     /// Their latest heartbeats. These are only compared with one another, since clocks may differ.
     heartbeats: Vec<Timestamp>,
     unchanged_since: Instant,
+    /// Those whose disk servers it has said that it waits for.
+    machines: BTreeSet<String>,
 }
 
 #[tessera_runtime::boxed]
@@ -35,7 +38,12 @@ impl Upgrade {
     /// only once this release may serve the store, and until then writes nothing.
     pub async fn begin(metadata: &Metadata, name: &str) -> Result<Self> {
         let (heartbeats, unchanged_since) = (Vec::new(), Instant::now());
-        let mut upgrade = Self { metadata: metadata.clone(), heartbeats, unchanged_since };
+        let mut upgrade = Self {
+            metadata: metadata.clone(),
+            heartbeats,
+            unchanged_since,
+            machines: BTreeSet::new(),
+        };
         while !metadata.has_format(FormatLevel::NEWEST).await? {
             let mut others = Vec::new();
             for partition in control_partitions(metadata) {
@@ -57,6 +65,7 @@ impl Upgrade {
     }
 
     /// Raises the level if this list of nodes shows that it is time. Otherwise it makes no request.
+    /// It waits for disk servers too, which cannot take a new volume without the metadata store.
     pub async fn observe(&mut self, nodes: &[Node]) -> Result<()> {
         let older = nodes.iter().filter(|node| node.format_level < FormatLevel::NEWEST);
         let heartbeats = Vec::from_iter(older.map(|node| node.seen_at));
@@ -64,9 +73,17 @@ impl Upgrade {
             self.heartbeats = heartbeats;
             self.restart_wait();
         }
-        if self.heartbeats.is_empty() || self.unchanged_since.elapsed() >= GONE_AFTER {
-            self.metadata.raise_format_level().await?;
+        let is_time = self.heartbeats.is_empty() || self.unchanged_since.elapsed() >= GONE_AFTER;
+        if !is_time || self.metadata.has_format(FormatLevel::NEWEST).await? {
+            return Ok(());
         }
+        let machines = tessera_repair::older_disk_servers(&self.metadata).await?;
+        if machines.is_empty() {
+            self.metadata.raise_format_level().await?;
+        } else if machines != self.machines {
+            tracing::warn!(?machines, "the format level waits for these machines' disk servers");
+        }
+        self.machines = machines;
         Ok(())
     }
 

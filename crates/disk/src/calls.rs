@@ -1,12 +1,14 @@
 //! Each call of [`Disk`] as a value, so that one function can carry them all.
 //!
-//! Requests and replies cross the wire in postcard, so new variants go at the end.
+//! Requests and replies cross the wire in postcard, so new variants go at the end. So may a new field of a request,
+//! which an older server ignores, and which reads as `false` if an older node leaves it out.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_objects::Payload;
+use tessera_runtime::Reserve;
 
 use crate::{
     Description, Disk, DiskId, Error, Fill, Load, Mended, Object, Recalled, Result, Summary,
@@ -17,22 +19,61 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is the method of `Disk` with the same name")]
 pub enum Request {
-    Put { volume: VolumeId, name: String, summary: Summary, is_read_back: bool },
-    Get { volume: VolumeId, name: String, range: Range<u64>, may_decline: bool },
-    Stamp { volume: VolumeId, name: String },
-    Verify { volume: VolumeId, name: String },
-    Delete { volume: VolumeId, name: String },
-    List { volume: VolumeId, prefix: String },
-    Follow { volume: VolumeId },
-    Mend { volume: VolumeId, name: String },
+    Put {
+        volume: VolumeId,
+        name: String,
+        summary: Summary,
+        is_read_back: bool,
+        may_use_reserve: bool,
+    },
+    Get {
+        volume: VolumeId,
+        name: String,
+        range: Range<u64>,
+        may_decline: bool,
+    },
+    Stamp {
+        volume: VolumeId,
+        name: String,
+    },
+    Verify {
+        volume: VolumeId,
+        name: String,
+    },
+    Delete {
+        volume: VolumeId,
+        name: String,
+    },
+    List {
+        volume: VolumeId,
+        prefix: String,
+    },
+    Follow {
+        volume: VolumeId,
+    },
+    Mend {
+        volume: VolumeId,
+        name: String,
+    },
     Describe,
     Volumes,
-    Inventory { volume: VolumeId, prefix: String },
+    Inventory {
+        volume: VolumeId,
+        prefix: String,
+    },
     AskPlace,
     HastenMark,
-    Inspect { volume: VolumeId, name: String, may_decline: bool },
-    Load { volume: Option<VolumeId> },
-    Recall { disk: DiskId },
+    Inspect {
+        volume: VolumeId,
+        name: String,
+        may_decline: bool,
+    },
+    Load {
+        volume: Option<VolumeId>,
+    },
+    Recall {
+        disk: DiskId,
+    },
 }
 
 /// An answer, without the bytes that go with it.
@@ -100,7 +141,8 @@ fn wrong_reply() -> Error {
 impl<L: Line> Disk for L {
     async fn put(&self, volume: VolumeId, name: &str, object: Object) -> Result<Fill> {
         let Object { payload, summary, is_read_back } = object;
-        let request = Request::Put { volume, name: name.into(), summary, is_read_back };
+        let (name, may_use_reserve) = (name.into(), Reserve::is_open());
+        let request = Request::Put { volume, name, summary, is_read_back, may_use_reserve };
         match self.call(request, payload).await? {
             (Reply::Fill(fill), _) => Ok(fill),
             _ => Err(wrong_reply()),

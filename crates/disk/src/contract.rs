@@ -24,7 +24,8 @@ pub const MAX_OBJECT_BYTES: usize = 80 << 20;
 /// dropped may still take effect later.
 #[tessera_runtime::boxed]
 pub trait Disk: Send + Sync + 'static {
-    /// Stores an object in an open volume whose record names this disk.
+    /// Stores an object in an open volume whose record names this disk. If the caller may use
+    /// [the reserve](tessera_runtime::Reserve::open_to), so may the disk.
     async fn put(&self, volume: VolumeId, name: &str, object: Object) -> Result<Fill>;
 
     /// What a `put` would meet now, in a `volume` if the writer knows of one. It is only advice, and reads nothing.

@@ -5,7 +5,7 @@
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Metadata, Partition, Record};
+use tessera_metadata::{FormatLevel, Key, Metadata, Partition, Record};
 use tessera_runtime::Timestamp;
 
 use crate::{DiskId, Error, Result};
@@ -29,6 +29,12 @@ pub struct DiskRecord {
     pub proof: Proof,
     /// The address under which the log of disks has it. Until it is there, a restore could not miss it.
     pub logged_address: Option<String>,
+    /// Its [start](crate::Description::start) at its latest mark. A release of level five drops this and what follows.
+    pub start: Option<u64>,
+    /// The highest level that its server knew then.
+    pub format_level: Option<FormatLevel>,
+    /// Drawn anew whenever its state changes, so that no count of its volumes outlives the order that it was made under.
+    pub order: u64,
 }
 
 /// Where a disk is.
@@ -94,6 +100,9 @@ impl DiskRecord {
             marked_at,
             proof,
             logged_address,
+            start: None,
+            format_level: None,
+            order: 0,
         }
     }
 

@@ -10,6 +10,7 @@ mod calls;
 mod contract;
 mod disk_record;
 mod error;
+mod evidence;
 mod frames;
 mod holder;
 mod ids;
@@ -25,6 +26,7 @@ pub use contract::{
 };
 pub use disk_record::{DiskRecord, DiskState, Proof, Site, Space};
 pub use error::{Error, Result};
+pub use evidence::{Compared, Doubt, Scope};
 pub use holder::Membership;
 pub use ids::{DiskId, Generation, VolumeId};
 pub use medium::Medium;

@@ -105,15 +105,22 @@ pub trait Directory: Send + Sync + 'static {
 
 /// The best list among `fit` disks, which come in the order of preference. It is on as many machines as
 /// it can be, then spread over the zones, and then as much like `present` as it can be.
+/// Five places cannot be read without three of them, so two zones get two each, and either can be lost.
 pub fn choose(fit: &[Member], present: &[Member]) -> Vec<Member> {
     let mut chosen = Vec::<Member>::new();
+    let count_in =
+        |chosen: &[Member], zone: &str| chosen.iter().filter(|it| it.zone == zone).count();
     while chosen.len() < MOST_PLACES {
         let cost = |candidate: &&Member| {
-            let in_its_zone = chosen.iter().filter(|it| it.zone == candidate.zone).count();
+            let in_its_zone = count_in(&chosen, &candidate.zone);
             (in_its_zone, !present.iter().any(|it| it.disk == candidate.disk))
         };
         let free = fit.iter().filter(|it| chosen.iter().all(|taken| taken.machine != it.machine));
         let Some(best) = free.min_by_key(cost) else { break };
+        let is_halved = chosen.iter().all(|it| count_in(&chosen, &it.zone) == 2);
+        if chosen.len() == MOST_PLACES - 1 && is_halved && count_in(&chosen, &best.zone) > 0 {
+            break;
+        }
         chosen.push(best.clone());
     }
     chosen.sort_by(|one, other| one.disk.cmp(&other.disk));
@@ -123,6 +130,22 @@ pub fn choose(fit: &[Member], present: &[Member]) -> Vec<Member> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn of_two_zones_either_can_be_lost() {
+        let places_in = |zones: &[&str]| {
+            let member = |(number, zone): (usize, &&str)| {
+                let [disk, machine, url] = [(); 3].map(|()| number.to_string());
+                Member { disk, machine, zone: zone.to_string(), url }
+            };
+            let chosen = choose(&Vec::from_iter(zones.iter().enumerate().map(member)), &[]);
+            String::from_iter(chosen.into_iter().map(|it| it.zone))
+        };
+        assert_eq!(places_in(&["a", "a", "a", "b", "b", "b"]), "aabb");
+        assert_eq!(places_in(&["a", "a", "a", "b", "b", "c"]), "aabbc");
+        assert_eq!(places_in(&["a", "a", "a", "a", "a", "b"]), "aaaab");
+        assert_eq!(places_in(&["a"; 6]), "aaaaa");
+    }
 
     #[test]
     fn a_list_that_is_too_short_can_never_meet_every_write() {

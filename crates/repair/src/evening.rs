@@ -74,7 +74,9 @@ impl Planner<'_> {
             keepers.retain(|it| it.id != giver);
             let is_new =
                 |disk: &&DiskRecord| keepers.iter().all(|it| it.site.zone != disk.site.zone);
-            let taker = self.spare(volume, &keepers).filter(|it| at_rest(it)).filter(is_new)?;
+            let is_fit =
+                |it: &&DiskRecord| at_rest(it) && self.fleet.doubt(volume.id, it.id).is_none();
+            let taker = self.spare(volume, &keepers).filter(is_fit).filter(is_new)?;
             let keepers = keepers.iter().chain([&taker]).map(|it| it.id).collect();
             (volume.disks().count() == COPIES && self.fleet.copies(volume) == COPIES)
                 .then_some((volume.id, Plan { keepers, copies: COPIES }))
@@ -181,6 +183,7 @@ impl Planner<'_> {
         let is_fit = volume.disks().count() == COPIES
             && self.fleet.copies(volume) == COPIES
             && is_apart(taker.disk, &others)
+            && self.fleet.doubt(volume.id, taker.disk.id).is_none()
             && shares_zone(taker.disk) <= shares_zone(giver.disk);
         let keepers = others.iter().map(|it| it.id).chain([taker.disk.id]).collect();
         is_fit.then_some(Plan { keepers, copies: COPIES })

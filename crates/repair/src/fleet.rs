@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tessera_disk::{DiskId, DiskRecord, DiskState, Result, VolumeRecord};
+use tessera_disk::{
+    Compared, DiskId, DiskRecord, DiskState, Doubt, Result, VolumeId, VolumeRecord,
+};
 use tessera_jobs::has_passed;
 use tessera_metadata::Metadata;
 
@@ -12,7 +14,15 @@ pub(crate) struct Fleet {
     disks: BTreeMap<DiskId, DiskRecord>,
     /// Silent disks in whose folder another now answers.
     replaced: BTreeSet<DiskId>,
+    /// What each has said of its start.
+    pub(crate) starts: BTreeMap<DiskId, u64>,
+    /// Only the worker that leads reads the evidence.
+    pub(crate) compared: Compared,
+    pub(crate) doubts: BTreeMap<(VolumeId, DiskId), Doubt>,
 }
+
+/// Each of a volume's disks, with whether it answers, has been given up, and is complete.
+pub(crate) type Circumstances = Vec<(DiskId, [bool; 3])>;
 
 #[tessera_runtime::boxed]
 impl Fleet {
@@ -26,7 +36,9 @@ impl Fleet {
         let taken = BTreeSet::from_iter(answering.into_iter().map(bay));
         let replaced =
             silent.into_iter().filter(|it| taken.contains(&bay(it))).map(|it| it.id).collect();
-        Self { disks: records.into_iter().map(|it| (it.id, it)).collect(), replaced }
+        let starts = records.iter().filter_map(|it| Some((it.id, it.start?))).collect();
+        let disks = records.into_iter().map(|it| (it.id, it)).collect();
+        Self { disks, replaced, starts, ..Self::default() }
     }
 
     pub(crate) fn get(&self, id: DiskId) -> Option<&DiskRecord> {
@@ -64,8 +76,44 @@ impl Fleet {
 
     /// On how many machines a complete holder of the volume answers.
     pub(crate) fn copies(&self, volume: &VolumeRecord) -> usize {
-        let complete = volume.holders.iter().filter(|it| it.is_complete && self.answers(it.disk));
-        BTreeSet::from_iter(complete.map(|it| &self.disks[&it.disk].site.machine)).len()
+        self.machines(self.awaited(volume))
+    }
+
+    /// On how many of those the copy counts.
+    pub(crate) fn proved_copies(&self, volume: &VolumeRecord) -> usize {
+        let counts = |it: &DiskId| self.is_compared(*it) && self.doubt(volume.id, *it).is_none();
+        self.machines(self.awaited(volume).filter(counts))
+    }
+
+    fn machines(&self, disks: impl Iterator<Item = DiskId>) -> usize {
+        let answering = disks.filter(|it| self.answers(*it));
+        BTreeSet::from_iter(answering.map(|it| &self.disks[&it].site.machine)).len()
+    }
+
+    /// The complete holders that have not been given up.
+    pub(crate) fn awaited(&self, volume: &VolumeRecord) -> impl Iterator<Item = DiskId> {
+        let complete = volume.holders.iter().filter(|it| it.is_complete).map(|it| it.disk);
+        complete.filter(|it| !self.is_given_up(*it))
+    }
+
+    pub(crate) fn is_compared(&self, id: DiskId) -> bool {
+        self.starts.get(&id).is_some_and(|start| self.compared.covers(id, *start))
+    }
+
+    pub(crate) fn doubt(&self, volume: VolumeId, disk: DiskId) -> Option<&Doubt> {
+        self.doubts.get(&(volume, disk))
+    }
+
+    /// Whether this disk has failed to check or mend its copy for so long.
+    pub(crate) fn has_failed(&self, volume: VolumeId, disk: DiskId, time: Duration) -> bool {
+        let since = self.doubt(volume, disk).and_then(|it| it.failing_since);
+        since.is_some_and(|since| time.is_zero() || has_passed(since, time))
+    }
+
+    /// If these change, so may the outcome of a copy or a check.
+    pub(crate) fn circumstances(&self, volume: &VolumeRecord) -> Circumstances {
+        let of = |it| (it, [self.answers(it), self.is_given_up(it), volume.is_complete_on(it)]);
+        volume.disks().map(of).collect()
     }
 }
 

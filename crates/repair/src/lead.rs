@@ -6,21 +6,22 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
-use tessera_disk::{COPIES, DiskId, DiskRecord, DiskState, Error, Result, VolumeId, VolumeRecord};
+use tessera_disk::{COPIES, DiskId, DiskRecord, Doubt, Error, Result, VolumeId, VolumeRecord};
 use tessera_jobs::{Lease, has_passed};
 use tessera_metadata::{Key, Partition, Record};
 use tessera_runtime::{Reserve, Timestamp, in_place};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Repair;
-use crate::fleet::Fleet;
+use crate::fleet::Circumstances;
 use crate::plan::{Plan, Planner};
+use crate::proving::Proving;
 use crate::refill::Outcome;
 use crate::running::{Copying, Running};
 use crate::scrub::Tables;
-use crate::status::Survey;
+use crate::status::{Survey, standings};
 use crate::watch::Watch;
 
 /// With nothing happening, the table of volumes is read once in so many rounds.
@@ -36,6 +37,7 @@ const FAILURES_BEFORE_SHUNNING: u32 = 3;
 const ROUNDS_OF_SHUNNING: u32 = 60;
 /// A copy that could not be finished is tried again when a holder returns, and after so many rounds.
 const ROUNDS_BETWEEN_UNFINISHED: u32 = 720;
+const SETTLING_TIME: Duration = Duration::from_millis(100);
 
 /// The lease.
 #[derive(Serialize, Deserialize)]
@@ -50,8 +52,7 @@ impl Record for Leader {
 struct Setback {
     failures: u32,
     until: Instant,
-    /// If these change, so may the outcome.
-    circumstances: Vec<(DiskId, bool, bool)>,
+    circumstances: Circumstances,
     problem: String,
 }
 
@@ -61,6 +62,7 @@ struct Leading {
     tables: Tables,
     tasks: JoinSet<(VolumeId, Result<Outcome>)>,
     running: Running,
+    proving: Proving,
     setbacks: BTreeMap<VolumeId, Setback>,
     shunned: BTreeMap<DiskId, Instant>,
     /// From when each disk may take part in evening out.
@@ -105,12 +107,21 @@ impl Repair {
     /// Returns if it hears so few disks that another worker had better try.
     async fn lead(&self) {
         let (publish, published) = watch::channel(Tables::default());
-        let mut checks = JoinSet::new();
-        checks.spawn(Reserve::lend_to(self.clone().keep_scrubbing(published)));
-        let (tables, tasks, running, setbacks, shunned, at_rest_from) = Default::default();
+        let mut scrub = JoinSet::new();
+        scrub.spawn(Reserve::lend_to(self.clone().keep_scrubbing(published)));
+        let (tables, tasks, running, proving, setbacks, shunned, at_rest_from) = Default::default();
         let (repair, round) = (self.clone(), self.round());
-        let mut leading =
-            Leading { repair, round, tables, tasks, running, setbacks, shunned, at_rest_from };
+        let mut leading = Leading {
+            repair,
+            round,
+            tables,
+            tasks,
+            running,
+            proving,
+            setbacks,
+            shunned,
+            at_rest_from,
+        };
         let (mut watch, mut scanned_at) = (Watch::default(), None::<Instant>);
         let mut hopeful_at = Instant::now();
         loop {
@@ -119,19 +130,14 @@ impl Repair {
                 let asked = self.ask_disks(&mut watch).await?;
                 let is_due = scanned_at
                     .is_none_or(|it| it.elapsed() >= leading.time_between_scans())
-                    || !asked.returned.is_empty()
-                    || standing(&asked.fleet) != standing(&leading.tables.fleet);
+                    || standings(&asked.fleet) != standings(&leading.tables.fleet);
                 leading.tables.fleet = asked.fleet.into();
                 if is_due {
                     leading.scan().await?;
-                    let (repair, tables) = (self.clone(), leading.tables.clone());
-                    // A disk may have restarted, and lost its last writes, while nobody watched.
-                    let is_first = scanned_at.replace(Instant::now()).is_none();
-                    while checks.try_join_next().is_some() {}
-                    checks.spawn(async move {
-                        repair.check_after_absence(tables, is_first, asked.returned).await
-                    });
+                    scanned_at = Some(Instant::now());
                 }
+                leading.proving.begin_round();
+                leading.prove().await?;
                 publish.send_replace(leading.tables.clone());
                 in_place(|| leading.start_what_is_due());
                 leading.report().await?;
@@ -150,23 +156,10 @@ impl Repair {
             }
         }
     }
-
-    async fn check_after_absence(&self, tables: Tables, is_first: bool, returned: Vec<DiskId>) {
-        self.compare(&tables, |it| is_first && !it.is_sealed).await;
-        for disk in returned {
-            if let Err(error) = self.welcome(&tables, disk).await {
-                tracing::warn!(%disk, %error, "a disk that has returned could not be checked");
-            }
-        }
-    }
 }
 
-fn standing(fleet: &Fleet) -> Vec<(DiskId, DiskState, bool)> {
-    fleet.members().map(|it| (it.id, it.state, it.silent_since.is_some())).collect()
-}
-
-fn circumstances(fleet: &Fleet, volume: &VolumeRecord) -> Vec<(DiskId, bool, bool)> {
-    volume.disks().map(|disk| (disk, fleet.answers(disk), fleet.is_given_up(disk))).collect()
+fn unwrap<T>(ended: Result<T, JoinError>) -> T {
+    ended.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()))
 }
 
 impl Leading {
@@ -188,9 +181,10 @@ impl Leading {
         Ok(())
     }
 
-    fn volume(&self, id: VolumeId) -> Option<&VolumeRecord> {
-        let volumes = &self.tables.volumes;
-        volumes.binary_search_by_key(&id, |it| it.id).ok().map(|at| &volumes[at])
+    async fn prove(&mut self) -> Result<()> {
+        self.proving.settle(&self.repair, &mut self.tables).await?;
+        self.proving.start_what_is_due(&self.repair, &self.tables, self.round);
+        Ok(())
     }
 
     /// Starts further copies as others end.
@@ -200,9 +194,21 @@ impl Leading {
                 biased;
                 Some(ended) = self.tasks.join_next() => ended,
                 () = sleep_until(end) => return Ok(()),
+                Some(ended) = self.proving.tasks.join_next() => {
+                    self.proving.note(unwrap(ended));
+                    // Checks that end together are recorded together.
+                    sleep_until(end.min(Instant::now() + SETTLING_TIME)).await;
+                    while let Some(ended) = self.proving.tasks.try_join_next() {
+                        self.proving.note(unwrap(ended));
+                    }
+                    self.prove().await?;
+                    if self.proving.tasks.is_empty() {
+                        self.report().await?;
+                    }
+                    continue;
+                }
             };
-            let (id, outcome) =
-                ended.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic()));
+            let (id, outcome) = unwrap(ended);
             let targets = self.running.end(id).targets;
             let current = VolumeRecord::read(&self.repair.metadata, id).await?;
             if let (Some(current), Ok(at)) =
@@ -237,7 +243,7 @@ impl Leading {
         };
         tracing::warn!(volume = %id, problem, "a volume's repair is held up");
         let circumstances =
-            self.volume(id).map_or(Vec::new(), |it| circumstances(&self.tables.fleet, it));
+            self.tables.volume(id).map_or(Vec::new(), |it| self.tables.fleet.circumstances(it));
         let (until, problem) =
             (Instant::now() + self.round * rounds, format!("volume {id}: {problem}"));
         self.setbacks.insert(id, Setback { failures, until, circumstances, problem });
@@ -258,7 +264,7 @@ impl Leading {
             }
             let plan = planner.plan(volume);
             let is_held_up =
-                |it: &Setback| it.until > now && it.circumstances == circumstances(&fleet, volume);
+                |it: &Setback| it.until > now && it.circumstances == fleet.circumstances(volume);
             if plan.is_none() && volume.erasures.is_empty() {
                 self.setbacks.remove(&volume.id);
             } else if !self.setbacks.get(&volume.id).is_some_and(is_held_up) {
@@ -282,7 +288,7 @@ impl Leading {
 
     /// Does nothing if a disk is too busy. Without a plan, only its orders to erase are passed on.
     fn start(&mut self, id: VolumeId, plan: Option<Plan>) {
-        let Some(volume) = self.volume(id).cloned() else { return };
+        let Some(volume) = self.tables.volume(id).cloned() else { return };
         let copying = Copying::of(&self.tables.fleet, &volume, plan.as_ref());
         if !self.running.admits(plan.as_ref().map_or(COPIES, |it| it.copies), &copying) {
             return;
@@ -302,7 +308,13 @@ impl Leading {
     }
 
     async fn report(&self) -> Result<()> {
+        let failure = |doubt: &Doubt| {
+            let Doubt { volume, disk, cause, .. } = doubt;
+            self.tables.volume(*volume).filter(|it| it.is_complete_on(*disk))?;
+            Some(format!("volume {volume} on disk {disk}: {}", cause.as_ref()?))
+        };
         let problem = self.setbacks.values().next().map(|it| it.problem.clone());
+        let problem = problem.or_else(|| self.tables.fleet.doubts.values().find_map(failure));
         let survey =
             Survey::of(&self.tables.fleet, &self.tables.volumes, self.running.len(), problem);
         self.repair.publish(survey, &self.tables).await

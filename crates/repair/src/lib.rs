@@ -10,15 +10,18 @@
 //! | which disks should hold a volume | `plan.rs`, and `evening.rs` for those that lack nothing |
 //! | how many are copied at once | `running.rs` |
 //! | **how a volume gets there, which is what safety rests on** | `refill.rs` |
-//! | how rot and lost writes are found | `scrub.rs` |
+//! | when a copy counts | `fleet.rs`, and `check.rs` for the evidence |
+//! | how lost writes and rot are found | `proving.rs`, `scrub.rs` |
 //! | what an operator sees and orders | `status.rs`, `orders.rs` |
 
+mod check;
 mod evening;
 mod fleet;
 mod lead;
 mod needs;
 mod orders;
 mod plan;
+mod proving;
 mod refill;
 mod running;
 mod scrub;
@@ -30,11 +33,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessera_disk::{Connector, Result};
-use tessera_metadata::Metadata;
+use tessera_metadata::{FormatLevel, Metadata};
 
 pub use needs::{Need, Needs};
 pub use orders::{Order, obey};
-pub use status::{Condition, DiskStatus, Status, Survey, Totals};
+pub use status::{Condition, DiskStatus, Status, Survey, Totals, older_disk_servers};
 pub use tessera_disk::Error;
 
 /// When and how fast volumes are repaired and scrubbed.
@@ -65,6 +68,8 @@ impl Default for Settings {
 #[derive(Clone)]
 pub struct Repair {
     metadata: Metadata,
+    /// The [ledger](Self::ledger) until the store's upgrade has ended.
+    scratch: Metadata,
     epoch: u64,
     connector: Arc<dyn Connector>,
     needs: Arc<dyn Needs>,
@@ -82,7 +87,14 @@ impl Repair {
         needs: Arc<dyn Needs>,
         settings: Settings,
     ) -> Self {
-        Self { metadata, epoch, connector, needs, settings, done: Arc::default() }
+        let scratch = Metadata::in_memory(1);
+        Self { metadata, scratch, epoch, connector, needs, settings, done: Arc::default() }
+    }
+
+    /// Where the evidence about copies is kept. Below level six each worker has only its own, in memory.
+    async fn ledger(&self) -> Result<Metadata> {
+        let is_stored = self.metadata.has_format(FormatLevel::SIX).await?;
+        Ok(if is_stored { &self.metadata } else { &self.scratch }.clone())
     }
 }
 

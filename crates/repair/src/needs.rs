@@ -11,7 +11,9 @@ pub enum Need {
     None,
     /// It is in the trash, so a holder that lacks it may just have deleted it.
     Trashed,
-    /// A pack's record or an intent names it, or there is doubt.
+    /// Only an intent names it, so its write may have been refused.
+    Pending,
+    /// A pack's record names it, or there is doubt.
     Live,
 }
 
@@ -43,9 +45,13 @@ impl Needs for Store {
         );
         let (intent, record, trashed) = metadata.get_together((&keys.0, &keys.1, &keys.2)).await?;
         // A restored store may yet find what its backup did not know of.
-        let is_live = intent.is_some()
-            || record.is_some_and(|it| it.value.seems_to_name(&object))
+        let is_live = record.is_some_and(|it| it.value.seems_to_name(&object))
             || metadata.hold().await?.is_some();
-        Ok(if is_live { Need::Live } else { trashed.map_or(Need::None, |_| Need::Trashed) })
+        Ok(match (is_live, intent, trashed) {
+            (true, ..) => Need::Live,
+            (_, Some(_), _) => Need::Pending,
+            (.., Some(_)) => Need::Trashed,
+            _ => Need::None,
+        })
     }
 }

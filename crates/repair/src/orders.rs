@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tessera_disk::{COPIES, DiskId, DiskRecord, DiskState, Error, Result, VolumeRecord};
 use tessera_metadata::Metadata;
 use tessera_ownership::DiskPlaces;
-use tessera_runtime::Reserve;
+use tessera_runtime::{Reserve, random};
 
 use crate::fleet::Fleet;
 
@@ -42,8 +42,8 @@ pub async fn obey(metadata: &Metadata, order: &Order) -> Result<Vec<DiskId>> {
         }
     };
     let change = |record: &mut DiskRecord| {
-        if record.state != DiskState::GivenUp {
-            record.state = state;
+        if ![DiskState::GivenUp, state].contains(&record.state) {
+            (record.state, record.order) = (state, random());
         }
     };
     for disk in &disks {

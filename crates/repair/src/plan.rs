@@ -54,8 +54,13 @@ impl Planner<'_> {
                 .filter(|disk| volume.is_complete_on(*disk) && fleet.may_keep(*disk, patience)),
         );
         complete.sort_by_key(|disk| !fleet.answers(*disk));
+        // A disk that keeps failing its copy stays only if no other can take over.
+        let is_failing = |disk: &DiskId| fleet.has_failed(volume.id, *disk, self.repair_after);
+        let failing = Vec::from_iter(complete.extract_if(.., |disk| is_failing(disk)));
         let begun = holders().chain(volume.spares.iter().map(|it| it.disk));
-        let begun = begun.filter(|disk| fleet.get(*disk).is_some_and(|it| self.may_fill(it)));
+        let begun = begun.filter(|disk| {
+            !is_failing(disk) && fleet.get(*disk).is_some_and(|it| self.may_fill(it))
+        });
 
         let mut keepers: Vec<&DiskRecord> = Vec::new();
         for disk in complete.into_iter().chain(begun).filter_map(|disk| fleet.get(disk)) {
@@ -67,6 +72,11 @@ impl Planner<'_> {
             && let Some(spare) = self.spare(volume, &keepers)
         {
             keepers.push(spare);
+        }
+        for disk in failing.into_iter().filter_map(|disk| fleet.get(disk)) {
+            if keepers.len() < COPIES && is_apart(disk, &keepers) {
+                keepers.push(disk);
+            }
         }
         let plan = Plan { keepers: keepers.iter().map(|it| it.id).collect(), copies };
         let has_source = volume.disks().any(|disk| fleet.answers(disk))
@@ -88,11 +98,15 @@ impl Planner<'_> {
         keepers: &[&DiskRecord],
     ) -> Option<&DiskRecord> {
         let is_fit = |disk: &&DiskRecord| {
-            self.may_fill(disk) && is_apart(disk, keepers) && volume.erasure(disk.id).is_none()
+            self.may_fill(disk)
+                && is_apart(disk, keepers)
+                && volume.erasure(disk.id).is_none()
+                && !volume.is_complete_on(disk.id)
         };
         let rank = |disk: &DiskRecord| {
             let shares_zone = keepers.iter().any(|it| it.site.zone == disk.site.zone);
-            (!has_room(disk), shares_zone, distance(volume, keepers, disk))
+            let has_failed = self.fleet.has_failed(volume.id, disk.id, Duration::ZERO);
+            (has_failed, !has_room(disk), shares_zone, distance(volume, keepers, disk))
         };
         self.fleet.members().filter(is_fit).min_by_key(|disk| rank(disk))
     }

@@ -46,9 +46,13 @@ pub(crate) struct Listing {
 
 pub(crate) type Listings = BTreeMap<DiskId, Listing>;
 
-/// Every name that any disk has listed, with its length.
+/// Every name that any disk has listed, with its greatest length, since a damaged copy may be shorter.
 pub(crate) fn union(listings: &Listings) -> BTreeMap<String, u64> {
-    listings.values().flat_map(|it| it.objects.clone()).collect()
+    let mut union = BTreeMap::new();
+    for (name, &bytes) in listings.values().flat_map(|it| &it.objects) {
+        union.entry(name.clone()).and_modify(|it: &mut u64| *it = bytes.max(*it)).or_insert(bytes);
+    }
+    union
 }
 
 #[tessera_runtime::boxed]
@@ -64,13 +68,17 @@ impl Repair {
             return Ok(Outcome::Overtaken);
         };
         let record = &sealed.value;
-        let listings = self.list(fleet, record, !fault::planted("BUG_SEAL_ONLY_IN_RECORD")).await;
+        let (listings, _) =
+            self.list(fleet, record, !fault::planted("BUG_SEAL_ONLY_IN_RECORD")).await;
         fault::gate("repair-listed").await;
         if let Some(disk) = plan.targets(record).find(|disk| !listings.contains_key(disk)) {
             return Err(Error::unavailable(format!("the spare {disk} does not answer")));
         }
-        let fills = plan.keepers.iter().map(|disk| self.fill(record, &listings, *disk));
-        let unsent = try_join_all(fills).await?.into_iter().flatten().next();
+        let fills =
+            plan.keepers.iter().map(|disk| self.fill(fleet, (record, plan), &listings, *disk));
+        // A keeper that fails must not keep the others from getting their copies.
+        let fills = join_all(fills).await.into_iter().collect::<Result<Vec<_>>>()?;
+        let unsent = fills.into_iter().flatten().next();
         fault::gate("repair-copied").await;
 
         let doubt = match unsent {
@@ -121,27 +129,41 @@ impl Repair {
     }
 
     /// The listings of the holders and spares that answer, each of which may first be made to follow the record.
-    pub(crate) async fn list(&self, fleet: &Fleet, record: &VolumeRecord, seals: bool) -> Listings {
+    /// With them come the errors of those that have failed.
+    pub(crate) async fn list(
+        &self,
+        fleet: &Fleet,
+        record: &VolumeRecord,
+        seals: bool,
+    ) -> (Listings, BTreeMap<DiskId, Error>) {
         let asked =
             record.disks().filter(|it| record.held_since(*it).is_some() && fleet.answers(*it));
-        let listings = asked.filter_map(|id| fleet.get(id)).map(|found| async move {
-            let disk = self.connector.connect(found);
+        let list = async |disk: Arc<dyn Disk>| {
             if seals
-                && within(CALL_TIME, disk.follow(record.id)).await.ok()?.generation
-                    < record.generation
+                && within(CALL_TIME, disk.follow(record.id)).await?.generation < record.generation
             {
-                return None;
+                return Err(Error::NotHeld { volume: record.id });
             }
-            let objects = within(CALL_TIME, disk.list(record.id, "")).await.ok()?;
-            Some((found.id, Listing { disk, objects: objects.into_iter().collect() }))
-        });
-        join_all(listings).await.into_iter().flatten().collect()
+            let objects = within(CALL_TIME, disk.list(record.id, "")).await?;
+            Ok(Listing { disk, objects: objects.into_iter().collect() })
+        };
+        let asked = Vec::from_iter(asked.filter_map(|id| fleet.get(id)));
+        let answers = Vec::from_iter(asked.iter().map(|it| list(self.connector.connect(it))));
+        let (mut listings, mut failures) = (Listings::new(), BTreeMap::new());
+        for (found, answer) in asked.into_iter().zip(join_all(answers).await) {
+            match answer {
+                Ok(listing) => drop(listings.insert(found.id, listing)),
+                Err(error) => drop(failures.insert(found.id, error)),
+            }
+        }
+        (listings, failures)
     }
 
     /// Gives one keeper what it lacks. Returns the needed objects that no disk could send.
     async fn fill(
         &self,
-        record: &VolumeRecord,
+        fleet: &Fleet,
+        (record, plan): (&VolumeRecord, &Plan),
         listings: &Listings,
         keeper: DiskId,
     ) -> Result<Vec<String>> {
@@ -150,14 +172,16 @@ impl Repair {
         let is_complete = record.is_complete_on(keeper);
         let due = union(listings)
             .into_iter()
-            .filter(|(name, _)| !is_complete || !own.objects.contains_key(name));
+            .filter(|(name, bytes)| !is_complete || own.objects.get(name) != Some(bytes));
         let copies = stream::iter(due).map(|(name, bytes)| async move {
-            let denials = listings.iter().filter(|(disk, listing)| {
-                record.is_complete_on(**disk) && !listing.objects.contains_key(&name)
-            });
-            // What was deleted while a holder was away must not spread from there.
-            if (is_complete || denials.count() >= WITNESSES)
-                && self.needs.need_of(&name).await? != Need::Live
+            let (having, lacking): (Vec<DiskId>, _) =
+                listings.keys().partition(|disk| listings[disk].objects.contains_key(&name));
+            let denials = lacking.into_iter().filter(|disk| record.is_complete_on(*disk)).count();
+            // A file may yet be mended from the trash, so that is not erased with the disks that leave.
+            let would_be_erased = having.iter().any(|disk| !plan.keepers.contains(disk));
+            if (is_complete || denials >= WITNESSES)
+                && !self.is_owed(fleet, keeper, &name, bytes).await?
+                && !(would_be_erased && self.needs.need_of(&name).await? == Need::Trashed)
             {
                 return Ok(None);
             }
@@ -165,7 +189,11 @@ impl Repair {
             match self.mend(&*own.disk, record.id, &name, bytes).await {
                 Ok(()) => Ok(None),
                 Err(error) if !is_beyond_mending(listings, record.id, &name).await => Err(error),
-                Err(_) => Ok((self.needs.need_of(&name).await? != Need::None).then_some(name)),
+                // A damaged object goes to the trash when its files have been uploaded again or purged.
+                Err(_) => Ok(match self.needs.need_of(&name).await? {
+                    Need::Live | Need::Pending => Some(name),
+                    Need::Trashed | Need::None => None,
+                }),
             }
         });
         copies

@@ -1,27 +1,24 @@
-//! Finds what a disk has lost unseen: rot, by reading every copy, and missing objects, by comparing listings.
+//! Finds rot, and whatever else a running disk has lost unseen, by reading every copy.
 //!
 //! Each volume has its own moment in the interval, which its id gives. So the work is spread evenly, and one
-//! time says how far it has come.
+//! time says how far it has come. That time passes a volume only when each copy is sound or stored as in doubt.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_disk::{COPIES, DiskId, Error, Result, VolumeRecord};
+use tessera_disk::{COPIES, Result, Scope, VolumeId, VolumeRecord};
 use tessera_metadata::{Key, Partition, Record};
-use tessera_runtime::{Throttle, Timestamp};
+use tessera_runtime::Timestamp;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::Repair;
 use crate::fleet::Fleet;
-use crate::refill::{CALL_TIME, Listing, is_beyond_mending, union};
-use crate::{Need, Repair, within};
 
 /// Progress is recorded after at most so many volumes for each one that is read at once.
 const BATCH: usize = 4;
-const COMPARED_AT_ONCE: usize = 8;
 
 /// Every volume whose moment came up to this time has been scrubbed.
 #[derive(Serialize, Deserialize)]
@@ -36,13 +33,14 @@ impl Record for ScrubbedUntil {
 #[derive(Clone, Default)]
 pub(crate) struct Tables {
     pub(crate) fleet: Arc<Fleet>,
+    /// In the order of their ids.
     pub(crate) volumes: Arc<Vec<VolumeRecord>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Depth {
-    Listings,
-    Bytes,
+impl Tables {
+    pub(crate) fn volume(&self, id: VolumeId) -> Option<&VolumeRecord> {
+        self.volumes.binary_search_by_key(&id, |it| it.id).ok().map(|at| &self.volumes[at])
+    }
 }
 
 #[tessera_runtime::boxed]
@@ -84,95 +82,14 @@ impl Repair {
         moments.sort_unstable();
         let at_once = (fleet.members().count() / COPIES).max(1);
         let until = moments.get(BATCH * at_once).copied().unwrap_or(now);
-        let due = Vec::from_iter(volumes.iter().filter(|it| moment(it) <= until));
-        self.check_all(fleet, due, Depth::Bytes, at_once).await;
+        let due = volumes.iter().filter(|it| moment(it) <= until);
+        let checks = Vec::from_iter(due.map(|volume| {
+            let copies = fleet.awaited(volume).map(|disk| (disk, Scope::Bytes)).collect();
+            self.check(fleet, volume, copies)
+        }));
+        let outcomes: Vec<_> = stream::iter(checks).buffer_unordered(at_once).collect().await;
+        outcomes.into_iter().collect::<Result<()>>()?;
         self.metadata.put(&key, &ScrubbedUntil(Timestamp(until))).await?;
         Ok(until < now)
-    }
-
-    /// Compares the listings of the volumes that `is_due`.
-    pub(crate) async fn compare(
-        &self,
-        tables: &Tables,
-        is_due: impl Fn(&VolumeRecord) -> bool + Send,
-    ) {
-        let due = Vec::from_iter(tables.volumes.iter().filter(|it| is_due(it)));
-        self.check_all(&tables.fleet, due, Depth::Listings, COMPARED_AT_ONCE).await;
-    }
-
-    /// Has a disk that was away catch up with its volumes' records, and offer those that were taken from it.
-    pub(crate) async fn welcome(&self, tables: &Tables, id: DiskId) -> Result<()> {
-        let Some(record) = tables.fleet.get(id) else { return Ok(()) };
-        let disk = self.connector.connect(record);
-        for held in within(CALL_TIME, disk.volumes()).await? {
-            if held.erasure(id).is_none() {
-                within(CALL_TIME, disk.follow(held.id)).await?;
-            }
-        }
-        self.compare(tables, |it| it.is_complete_on(id)).await;
-        Ok(())
-    }
-
-    async fn check_all(
-        &self,
-        fleet: &Fleet,
-        volumes: Vec<&VolumeRecord>,
-        depth: Depth,
-        at_once: usize,
-    ) {
-        let checks = Vec::from_iter(volumes.into_iter().map(|volume| async move {
-            if let Err(error) = self.check(fleet, volume, depth).await {
-                tracing::warn!(volume = %volume.id, %error, "a volume could not be scrubbed");
-            }
-        }));
-        stream::iter(checks).buffer_unordered(at_once).count().await;
-    }
-
-    async fn check(&self, fleet: &Fleet, volume: &VolumeRecord, depth: Depth) -> Result<()> {
-        let listings = &self.list(fleet, volume, false).await;
-        let holders = listings.iter().filter(|(disk, _)| volume.holding(**disk).is_some());
-        let checks = holders.map(|(_, own)| async move {
-            let (throttle, mut outcome) =
-                (Throttle::new(Some(self.settings.scrub_bytes_per_second)), Ok(()));
-            for (name, bytes) in union(listings) {
-                let is_due = match own.objects.contains_key(&name) {
-                    true => depth == Depth::Bytes,
-                    // What was deleted while a holder was away must not spread from there.
-                    false => self.needs.need_of(&name).await? == Need::Live,
-                };
-                if !is_due {
-                    continue;
-                }
-                throttle.admit(bytes).await;
-                if !own.objects.contains_key(&name) || !is_sound_or_gone(own, volume, &name).await?
-                {
-                    match self.mend(&*own.disk, volume.id, &name, bytes).await {
-                        Ok(()) => {}
-                        Err(error) if !is_beyond_mending(listings, volume.id, &name).await => {
-                            outcome = Err(error)
-                        }
-                        Err(_) if self.needs.need_of(&name).await? == Need::Live => {
-                            tracing::error!(
-                                name,
-                                "no disk has a sound copy of an object; run `tessera check`"
-                            );
-                            self.done.lock().unmendable_copies += 1;
-                        }
-                        Err(_) => {}
-                    }
-                }
-            }
-            Ok::<_, Error>(outcome)
-        });
-        try_join_all(checks).await?.into_iter().collect()
-    }
-}
-
-/// One that is gone has been deleted since the listing, and must not be fetched again.
-async fn is_sound_or_gone(own: &Listing, volume: &VolumeRecord, name: &str) -> Result<bool> {
-    match within(CALL_TIME, own.disk.verify(volume.id, name)).await {
-        Ok(_) | Err(Error::NotFound { .. } | Error::NotHeld { .. }) => Ok(true),
-        Err(Error::Damaged { .. }) => Ok(false),
-        Err(error) => Err(error),
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_disk::{COPIES, DiskId, DiskRecord, DiskState, Error, Result, VolumeRecord};
-use tessera_metadata::{Key, Metadata, Partition, Record};
+use tessera_metadata::{FormatLevel, Key, Metadata, Partition, Record};
 use tessera_ownership::DiskPlaces;
-use tessera_places::MOST_PLACES;
+use tessera_places::{Member, choose};
 use tessera_runtime::Timestamp;
 
 use crate::Repair;
@@ -16,6 +16,8 @@ use crate::scrub::{ScrubbedUntil, Tables};
 
 /// A report that has not changed is written again after this long, to show that someone is watching.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
+/// A disk that has made no mark for this long is not running, even if no worker has found it silent.
+const LONGEST_MARK_GAP: Duration = Duration::from_secs(3600);
 
 /// The disks, and how the volumes on them are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,16 +83,17 @@ pub enum Condition {
     Drained,
 }
 
-/// A count of the volumes. A copy counts if its holder is complete and answers.
+/// A count of the volumes. A copy counts if its holder is complete, answers, has been compared with the others
+/// since it started, and has failed no check.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
     /// All of them.
     pub volumes: u64,
-    /// Those with fewer than three copies.
+    /// Those with fewer than three copies that count.
     pub short_of_copies: u64,
-    /// Of those, the ones with one.
+    /// Of those, the ones of which only one complete holder answers.
     pub one_copy: u64,
-    /// And the ones with none.
+    /// And the ones of which none does.
     pub no_copy: u64,
     /// Those that are being copied now.
     pub moving: u64,
@@ -116,6 +119,35 @@ struct Report {
     totals: Totals,
     /// For each disk, how many volumes name it, and the order that it had when they were counted.
     disks: BTreeMap<DiskId, (u64, DiskState)>,
+    /// How each was then. A worker of level five leaves this empty.
+    standings: BTreeMap<DiskId, Standing>,
+}
+
+/// A count of a disk's volumes holds only while this stays the same.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    state: DiskState,
+    order: u64,
+    is_silent: bool,
+    start: Option<u64>,
+}
+
+pub(crate) fn standings(fleet: &Fleet) -> BTreeMap<DiskId, Standing> {
+    let of = |&DiskRecord { id, state, order, silent_since, .. }| {
+        let (is_silent, start) = (silent_since.is_some(), fleet.starts.get(&id).copied());
+        (id, Standing { state, order, is_silent, start })
+    };
+    fleet.members().map(of).collect()
+}
+
+/// The machines whose disk servers are running a release that a higher format level would shut out.
+#[tessera_runtime::boxed]
+pub async fn older_disk_servers(metadata: &Metadata) -> Result<BTreeSet<String>> {
+    let fleet = Fleet::read(metadata).await?;
+    let running =
+        fleet.members().filter(|it| fleet.answers(it.id) && it.marked_at.age() < LONGEST_MARK_GAP);
+    let older = running.filter(|it| it.format_level < Some(FormatLevel::NEWEST));
+    Ok(older.map(|it| it.site.machine.clone()).collect())
 }
 
 impl Record for Report {
@@ -134,7 +166,8 @@ impl Survey {
         volumes.iter().for_each(|it| with[fleet.copies(it).min(COPIES)] += 1);
         Self {
             volumes: volumes.len() as u64,
-            short_of_copies: with[..COPIES].iter().sum(),
+            short_of_copies: volumes.iter().filter(|it| fleet.proved_copies(it) < COPIES).count()
+                as u64,
             one_copy: with[1],
             no_copy: with[0],
             moving: moving as u64,
@@ -159,7 +192,8 @@ impl Repair {
             damaged_copies: last.totals.damaged_copies + done.damaged_copies,
             unmendable_copies: last.totals.unmendable_copies + done.unmendable_copies,
         };
-        let report = Report { at: last.at, survey, totals, disks };
+        let report =
+            Report { at: last.at, survey, totals, disks, standings: standings(&tables.fleet) };
         if report != last || tessera_jobs::has_passed(last.at, REPORT_INTERVAL) {
             self.metadata.put(&key, &Report { at: Timestamp::now(), ..report }).await?;
         }
@@ -190,12 +224,26 @@ impl Status {
         let (report, scrubbed) = metadata.get_together((&keys.0, &keys.1)).await?;
         let (fleet, surveyed_at) =
             (Fleet::read(metadata).await?, report.as_ref().map(|it| it.value.at));
-        let report = report.map(|it| it.value).unwrap_or_default();
+        let mut report = report.map(|it| it.value).unwrap_or_default();
+        let now = standings(&fleet);
+        for (id, then) in &report.standings {
+            // The worker has yet to hear of this start, or has stopped.
+            if now.get(id).is_some_and(|it| it.start.is_some() && it.start != then.start) {
+                let volumes = report.disks.get(id).map_or(0, |(count, _)| *count);
+                report.survey.short_of_copies = report.survey.short_of_copies.max(volumes);
+            }
+        }
+        let is_of_level_five =
+            report.standings.is_empty() && !metadata.has_format(FormatLevel::SIX).await?;
+        let is_current = |id: DiskId| {
+            let ordered = |it: &Standing| (it.order, it.is_silent);
+            is_of_level_five || report.standings.get(&id).map(ordered) == now.get(&id).map(ordered)
+        };
         let places = DiskPlaces::disks(metadata).await.map_err(Error::unavailable)?;
         let describe = |record: &DiskRecord| {
             let DiskRecord { id, site, state, silent_since, space, .. } = record.clone();
             let counted = report.disks.get(&id).copied();
-            let is_empty = counted == Some((0, state)) && !places.contains(&id);
+            let is_empty = counted == Some((0, state)) && is_current(id) && !places.contains(&id);
             let state = match (state, silent_since) {
                 (DiskState::Draining, _) if is_empty => Condition::Drained,
                 (DiskState::Draining, _) => Condition::Draining,
@@ -227,8 +275,11 @@ impl Status {
             disks.iter().filter(|it| [Condition::Up, Condition::Silent].contains(&it.state));
         let staying =
             staying.filter(|it| it.state == Condition::Up || it.volumes > 0 || it.is_place);
-        let wanted_places =
-            BTreeSet::from_iter(staying.map(|it| &it.machine)).len().min(MOST_PLACES);
+        let member = |it: &DiskStatus| {
+            let DiskStatus { id, machine, zone, address, .. } = it.clone();
+            Member { disk: id, machine, zone, url: address }
+        };
+        let wanted_places = choose(&Vec::from_iter(staying.map(member)), &[]).len();
         Ok(Self { disks, places, wanted_places, survey, totals, surveyed_at, scrubbed_until })
     }
 }

@@ -1,6 +1,6 @@
 //! Asks every disk whether it is there, and records each change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -20,16 +20,12 @@ const MARK_LIFE: Duration = Duration::from_secs(180);
 pub(crate) struct Watch {
     /// Those that did not answer last time. It takes two rounds to be called silent.
     missed: BTreeSet<DiskId>,
-    /// What each said of its start.
-    starts: BTreeMap<DiskId, u64>,
     /// What the nodes were last told.
     announced: Option<SilentDisks>,
 }
 
 pub(crate) struct Round {
     pub(crate) fleet: Fleet,
-    /// Those that answer again, or have restarted. They may have missed or lost something.
-    pub(crate) returned: Vec<DiskId>,
     /// Whether too few answer for a write, so that the fault may lie with this worker.
     pub(crate) is_doubtful: bool,
 }
@@ -46,15 +42,12 @@ impl Repair {
         let answers = join_all(probes).await;
         let answering = answers.iter().filter(|(_, start)| start.is_ok());
         let machines = BTreeSet::from_iter(answering.map(|(record, _)| &record.site.machine)).len();
-        let (mut returned, mut changes) = (Vec::new(), Vec::new());
+        let mut changes = Vec::new();
         for (record, start) in &answers {
             let (id, was_silent) = (record.id, record.silent_since.is_some());
             let is_silent = match *start {
-                Ok(start) => {
+                Ok(_) => {
                     watch.missed.remove(&id);
-                    let has_restarted =
-                        watch.starts.insert(id, start).is_some_and(|it| it != start);
-                    returned.extend((was_silent || has_restarted).then_some(id));
                     false
                 }
                 Err(_) if machines == 0 && record.marked_at.age() < MARK_LIFE => was_silent,
@@ -72,13 +65,17 @@ impl Repair {
         }
         let has_changed = !try_join_all(changes).await?.is_empty();
         let is_doubtful = machines < COPIES && answers.iter().any(|(_, start)| start.is_err());
-        let fleet = if has_changed { Fleet::read(&self.metadata).await? } else { fleet };
+        // The record of a server of level five has no start.
+        let starts = answers.iter().filter_map(|(it, start)| Some((it.id, *start.as_ref().ok()?)));
+        let starts = Vec::from_iter(starts);
+        let mut fleet = if has_changed { Fleet::read(&self.metadata).await? } else { fleet };
+        fleet.starts.extend(starts);
         let silent = fleet.members().filter(|it| it.silent_since.is_some());
         let silent = SilentDisks(silent.map(|it| it.id).collect());
         if watch.announced.as_ref() != Some(&silent) {
             watch.announced = silent.announce(&self.metadata).await.is_ok().then_some(silent);
         }
-        Ok(Round { fleet, returned, is_doubtful })
+        Ok(Round { fleet, is_doubtful })
     }
 
     /// A restored volume can name a disk that the backup did not know. With a record it can be listed and given up.

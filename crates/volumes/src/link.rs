@@ -10,8 +10,10 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tessera_disk::{Connector, Disk, DiskId, DiskRecord, DiskState, Error, Result, VolumeId};
-use tessera_metadata::Metadata;
+use tessera_disk::{
+    Connector, Disk, DiskId, DiskRecord, DiskState, Doubt, Error, Result, Scope, VolumeId,
+};
+use tessera_metadata::{FormatLevel, Metadata};
 use tessera_objects::relative_request_time;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -210,16 +212,27 @@ impl Link {
         WatchedRead { link: self, bytes, began: Instant::now(), was_declined: false }
     }
 
-    /// Has the disk replace its damaged copy, in the background. If that fails, its scrub will do so.
+    /// Has the disk replace its damaged copy, in the background. If that fails, the copy is left in doubt.
     pub(crate) fn mend(self: &Arc<Self>, volume: VolumeId, name: &str) {
         let (link, name, mut state) = (self.clone(), name.to_owned(), self.state.lock());
         if state.mending.len() < MENDS_AT_ONCE && state.mending.insert(name.clone()) {
             tokio::spawn(async move {
                 let outcome = link.call(async |disk| disk.mend(volume, &name).await).await;
                 tracing::warn!(disk = %link.id, name, ?outcome, "a read met a damaged copy");
+                if let Err(error) = outcome
+                    && let Err(error) = link.doubt(volume, &name, error).await
+                {
+                    tracing::warn!(disk = %link.id, name, %error, "a damaged copy is left to the scrub");
+                }
                 link.state.lock().mending.remove(&name);
             });
         }
+    }
+
+    async fn doubt(&self, volume: VolumeId, name: &str, error: Error) -> Result<()> {
+        self.metadata.require_format(FormatLevel::SIX).await?;
+        let cause = Some(format!("{name}: {error}"));
+        Doubt { cause, ..Doubt::new(volume, self.id, Scope::of(name)) }.raise(&self.metadata).await
     }
 }
 

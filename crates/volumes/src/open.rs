@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tessera_disk::{COPIES, DiskRecord, Fill, MAX_OBJECT_BYTES, VolumeId, VolumeRecord};
 use tessera_metadata::{FormatLevel, Key, Record, Transaction};
 use tessera_objects::{Error, Result};
-use tessera_runtime::KeyedMutex;
+use tessera_runtime::{KeyedMutex, Reserve};
 
 use crate::link::{Link, Refusal};
 use crate::records::Volume;
@@ -169,6 +169,7 @@ impl Volumes {
                 && link.refusal_within(AVOIDED_FOR).is_none()
         });
         // A record's free space can be a minute old, so only a disk itself can say that it is full.
+        // One that has refused an upload still has its reserve for a compaction.
         let usable = |excused: Option<Refusal>| {
             those(&|link, _| {
                 let refusal = link.refusal_within(BARRED_FOR);
@@ -177,7 +178,8 @@ impl Volumes {
         };
         let draw =
             |disks: &[_]| (0..CANDIDATES).map(|_| triples::choose(disks)).collect::<Option<_>>();
-        let chosen = draw(&sound).or_else(|| draw(&usable(None)));
+        let chosen =
+            draw(&sound).or_else(|| draw(&usable(Reserve::is_open().then_some(Refusal::Full))));
         chosen.ok_or_else(|| match triples::machines(&usable(Some(Refusal::Full))) {
         COPIES.. => Error::Full,
         up => unavailable(format!(

@@ -1,7 +1,8 @@
 //! Reads from the best holder of a volume, and from the next if that one is busy, fails or is silent.
 //!
 //! Invariant (reachable): an object is absent only if two complete holders that have proved their age
-//! deny it, and no other that answers has it (`models/disk_age.pml`). It is unreadable only if every holder on
+//! deny it, and no other that answers has it (`models/disk_age.pml`). While another does not answer, one of them
+//! must not be known to await a comparison (`models/volume_evidence.pml`). It is unreadable only if every holder on
 //! the current record has answered or been given up. Anything less is an outage.
 
 use std::collections::VecDeque;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
-use tessera_disk::{Disk, Error as DiskError, VolumeId};
+use tessera_disk::{Disk, DiskId, Error as DiskError, VolumeId};
 use tessera_objects::{Error, Result, relative_request_time};
 use tessera_runtime::random;
 use tokio::time::{sleep, timeout};
@@ -42,7 +43,7 @@ pub(crate) const WITNESSES: usize = 2;
 /// What the holders have said, where none has sent the object.
 #[derive(Default)]
 struct Failures {
-    denials: usize,
+    deniers: Vec<DiskId>,
     is_damaged: bool,
     /// How many of those that have not been given up are known not to have it.
     settled: usize,
@@ -80,13 +81,20 @@ impl Volumes {
     ) -> Result<T> {
         let mut volume = self.records.volume(id).await?;
         loop {
-            let failures = match self.ask_holders((&volume, attempts), name, bytes, &call).await {
+            let mut failures = match self.ask_holders((&volume, attempts), name, bytes, &call).await
+            {
                 Ok(answer) => return Ok(answer),
                 Err(Failures { is_declined: true, .. }) => return Err(Error::Busy),
                 Err(failures) => failures,
             };
             let current = self.records.current_volume(id).await?;
             if current.record == volume.record && current.holders.len() == volume.holders.len() {
+                if failures.outage.is_some()
+                    && failures.deniers.len() >= WITNESSES
+                    && self.records.all_await_comparison(id, &failures.deniers).await?
+                {
+                    failures.deniers.clear();
+                }
                 return Err(failures.verdict(&current, name));
             }
             volume = current;
@@ -213,7 +221,7 @@ impl Failures {
     fn add(&mut self, volume: &Volume, holder: &Link, error: DiskError) {
         let is_complete = volume.record.is_complete_on(holder.id);
         match error {
-            DiskError::NotFound { .. } => self.denials += usize::from(is_complete),
+            DiskError::NotFound { .. } => self.deniers.extend(is_complete.then_some(holder.id)),
             DiskError::Damaged { .. } => self.is_damaged = true,
             DiskError::NotHeld { .. } if !is_complete => {}
             error => return self.outage = Some(format!("disk {}: {error}", holder.id)),
@@ -222,7 +230,7 @@ impl Failures {
     }
 
     fn verdict(self, volume: &Volume, name: &str) -> Error {
-        if self.denials >= WITNESSES && !self.is_damaged {
+        if self.deniers.len() >= WITNESSES && !self.is_damaged {
             Error::NotFound { name: name.into() }
         } else if self.outage.is_none() && self.settled >= volume.awaited_holders() {
             Error::Unreadable { cause: format!("{name}, of which no disk has a sound copy") }

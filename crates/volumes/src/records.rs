@@ -11,7 +11,9 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use parking_lot::{Mutex, RwLock};
-use tessera_disk::{Connector, DiskId, DiskRecord, DiskState, VolumeId, VolumeRecord};
+use tessera_disk::{
+    Compared, Connector, DiskId, DiskRecord, DiskState, Doubt, VolumeId, VolumeRecord,
+};
 use tessera_metadata::Metadata;
 use tessera_objects::Result;
 use tessera_runtime::KeyedMutex;
@@ -117,6 +119,25 @@ impl Records {
         let found = try_join_all(doubted.into_iter().map(read)).await.map_err(unavailable)?;
         let leaving = found.into_iter().flatten().filter(|it| it.value.state != DiskState::Active);
         Ok(Vec::from_iter(leaving.map(|it| self.adopt(it.value))).is_empty())
+    }
+
+    /// Whether each of these disks has restarted, or has a copy in doubt, since it was last compared with the others.
+    pub(crate) async fn all_await_comparison(
+        &self,
+        id: VolumeId,
+        disks: &[DiskId],
+    ) -> Result<bool> {
+        let compared = Compared::read(&self.metadata).await.map_err(unavailable)?;
+        for &disk in disks {
+            let keys = (&DiskRecord::key(disk), &Doubt::key(id, disk));
+            let (record, doubt) = self.metadata.get_together(keys).await.map_err(unavailable)?;
+            let start =
+                record.and_then(|it| it.value.start).filter(|_| compared.0.contains_key(&disk));
+            if doubt.is_none() && start.is_none_or(|start| compared.covers(disk, start)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whoever is told yes must read it.

@@ -42,7 +42,10 @@ impl Volumes {
 
     async fn list_volume(&self, id: VolumeId, prefix: &str) -> Result<BTreeMap<String, u64>> {
         let list = |disk: Arc<dyn Disk>| async move { disk.list(id, prefix).await };
-        Ok(self.ask_all(id, list).await?.into_iter().flatten().collect())
+        let mut objects = Vec::from_iter(self.ask_all(id, list).await?.into_iter().flatten());
+        // The longest length of a name stays, since a damaged copy may be listed as empty.
+        objects.sort_unstable();
+        Ok(objects.into_iter().collect())
     }
 
     pub(crate) async fn delete_everywhere(&self, id: VolumeId, name: &str) -> Result<()> {

@@ -77,18 +77,17 @@ fn size(disk: &DiskRecord) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use tessera_disk::{DiskState, Proof, Site, Space};
+    use tessera_disk::{DiskState, Site, Space};
     use tessera_runtime::Timestamp;
 
     use super::*;
 
     /// Disk `n` is on machine `n % machines`, which is in zone `machine % zones`.
     fn cluster(disks: u64, machines: u64, zones: u64) -> Vec<Arc<DiskRecord>> {
-        let disk = |number| {
+        let disk = |number: u64| {
             let (machine, zone) = (number % machines, number % machines % zones);
             Arc::new(DiskRecord {
                 logged_address: Some(String::new()),
-                id: DiskId(number),
                 site: Site {
                     machine: machine.to_string(),
                     zone: zone.to_string(),
@@ -98,7 +97,7 @@ mod tests {
                 silent_since: None,
                 space: Space { total_bytes: 1000, free_bytes: 1000 },
                 marked_at: Timestamp(0),
-                proof: Proof::default(),
+                ..DiskRecord::new(DiskId(number))
             })
         };
         (0..disks).map(disk).collect()

@@ -100,8 +100,13 @@ fn calls() -> Vec<Vec<u8>> {
         places.scrub().await.unwrap();
         let (name, prefix) = (String::from("a"), String::new());
         let summary = Object::new("new".into()).summary();
-        let put =
-            |name: &str| Request::Put { volume, name: name.into(), summary, is_read_back: true };
+        let put = |name: &str| Request::Put {
+            volume,
+            name: name.into(),
+            summary,
+            is_read_back: true,
+            may_use_reserve: false,
+        };
         let with_bodies = [
             (put("a"), "new".into()),
             (put("b"), "new".into()),

@@ -3,12 +3,14 @@
 //! Invariant (saved): a new mark is synced to the label before it is swapped for the last in the disk's
 //! record. So the record's mark is always on the true disk, and on no copy from before that mark.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use serde::{Deserialize, Serialize};
-use tessera_metadata::Identity;
+use tessera_metadata::{FormatLevel, Identity};
 use tessera_runtime::{Timestamp, fault, random};
+use tokio::time::{Duration, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{Holder, Membership};
@@ -16,6 +18,8 @@ use crate::{DiskId, DiskRecord, DiskState, Error, Medium, Proof, Result};
 
 const LABEL: &str = "label";
 const MOST_PENDING_MARKS: usize = 256;
+/// A label is a few kilobytes, and waits for no other write's turn. A disk that takes longer over it hangs.
+const LONGEST_SAVE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Label {
@@ -144,7 +148,17 @@ impl Holder {
         label.pending.truncate(MOST_PENDING_MARKS);
         label.pending.insert(0, proof.mark);
         // A disk that takes no writes, as after its file system has turned read-only, must come to be replaced.
-        let saved = self.medium.save(LABEL, &label).await;
+        let saved = {
+            let mut save = pin!(self.medium.save(LABEL, &label));
+            match timeout(LONGEST_SAVE, &mut save).await {
+                Ok(saved) => saved,
+                Err(_) => {
+                    tracing::warn!(disk = %self.id, path = self.site.path, "a disk's writes hang");
+                    self.forget_proof();
+                    save.await
+                }
+            }
+        };
         if saved.as_ref().is_err_and(|error| *error != Error::Full) {
             self.forget_proof();
         }
@@ -160,6 +174,8 @@ impl Holder {
             space: self.medium.space(),
             marked_at: Timestamp::now(),
             proof,
+            start: Some(self.start),
+            format_level: Some(FormatLevel::NEWEST),
             ..record
         };
         let swap = tessera_runtime::Reserve::open_to(metadata.put_if(&key, version, &record));

@@ -192,9 +192,16 @@ impl Holder {
         })
     }
 
+    /// What the file system can neither read nor remove is as good as erased.
     async fn erase(&self, id: VolumeId) -> Result<()> {
         let bucket = &self.medium.bucket;
-        let delete = |(name, _): (String, u64)| async move { bucket.delete(&name).await };
+        let delete = |(name, _): (String, u64)| async move {
+            let Err(error) = bucket.delete(&name).await else { return Ok(()) };
+            match bucket.get(&name, 0..1).await {
+                Err(tessera_objects::Error::Unreadable { .. }) => Ok(()),
+                _ => Err(error),
+            }
+        };
         Ok(bucket.list(&folder_of(id)).try_for_each_concurrent(AT_ONCE, delete).await?)
     }
 }

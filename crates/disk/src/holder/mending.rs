@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tessera_objects::Payload;
-use tessera_runtime::random;
+use tessera_runtime::{Reserve, random};
 use tokio::time::{Duration, Instant, timeout};
 
 use super::objects::file_of;
@@ -48,7 +48,14 @@ impl Holder {
         if !is_held() {
             return Err(Error::NotHeld { volume: id });
         }
-        self.store(&file, fetched?, true).await.map(|()| mended)
+        let store = self.store(&file, fetched?, true);
+        // A new holder has a whole volume to take, and had better leave that to a disk with room.
+        let stored =
+            match volume.says(|it| it.is_complete_on(self.id)) || mended == Mended::WasDamaged {
+                true => Reserve::open_to(store).await,
+                false => store.await,
+            };
+        stored.map(|()| mended)
     }
 
     async fn sources(&self, id: VolumeId) -> Result<Sources> {

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tessera_metadata::{Identity, Metadata};
 use tessera_objects::Payload;
 use tessera_places::{Sender, Shelf};
+use tessera_runtime::Reserve;
 use tokio::sync::RwLock;
 
 use self::age::SharedCheck;
@@ -158,9 +159,10 @@ impl Holder {
             Request::Get { volume, name, range, .. } => {
                 return Ok((Reply::Done, self.get(volume, &name, range).await?));
             }
-            Request::Put { volume, name, summary, is_read_back } => {
+            Request::Put { volume, name, summary, is_read_back, may_use_reserve } => {
                 let put = self.change(move |it| async move {
-                    it.put(volume, &name, (body, summary), is_read_back, sender).await
+                    let put = it.put(volume, &name, (body, summary), is_read_back, sender);
+                    if may_use_reserve { Reserve::open_to(put).await } else { put.await }
                 });
                 Reply::Fill(put.await?)
             }

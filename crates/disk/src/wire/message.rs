@@ -86,11 +86,14 @@ pub(super) async fn receive_head<T: DeserializeOwned>(
     if head_bytes as usize > most_head_bytes || body_bytes as usize > MAX_OBJECT_BYTES {
         return Err(malformed("a message is too long"));
     }
-    let mut head = vec![0; head_bytes as usize];
+    let mut head = Vec::with_capacity(head_bytes as usize + 1);
+    head.resize(head_bytes as usize, 0);
     fill(connection, &mut head).await?;
     if checksum([fields[..3].as_flattened(), &head]) != of_head {
         return Err(malformed("a message was damaged on its way"));
     }
+    // An older node's `Put` ends before its last field.
+    head.push(0);
     let head =
         postcard::from_bytes(&head).map_err(|_| malformed("a message is of another release"))?;
     Ok((head, Pending { bytes: body_bytes as usize, checksum: of_body }))
@@ -132,4 +135,32 @@ async fn fill(connection: &mut Connection, mut rest: &mut [u8]) -> io::Result<()
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Request, Summary, VolumeId};
+
+    /// A request as a release of level five has it.
+    #[derive(Serialize, serde::Deserialize)]
+    enum Older {
+        Put(VolumeId, String, Summary, bool),
+    }
+
+    async fn passed<T: DeserializeOwned>(head: &impl Serialize) -> T {
+        let ends = <[_; 2]>::from(tokio::io::duplex(1024));
+        let [mut near, mut far] = ends.map(super::super::buffered);
+        send(&mut near, head, &Payload::new(), true).await.unwrap();
+        receive_head(&mut far, 1024).await.unwrap().0
+    }
+
+    #[tokio::test]
+    async fn a_put_passes_between_this_release_and_the_last_without_the_reserve() {
+        let (volume, name, summary) =
+            (VolumeId::new(0), "a".into(), Summary { bytes: 1, checksum: 2 });
+        let put = Request::Put { volume, name, summary, is_read_back: true, may_use_reserve: true };
+        let put = passed(&passed::<Older>(&put).await).await;
+        assert!(matches!(put, Request::Put { is_read_back: true, may_use_reserve: false, .. }));
+    }
 }

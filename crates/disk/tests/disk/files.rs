@@ -183,6 +183,7 @@ async fn bytes_that_differ_from_their_writers_checksum_are_not_stored() {
     let rig = Rig::in_memory().await;
     let volume = rig.volume().await;
     let put = Request::Put {
+        may_use_reserve: false,
         volume,
         name: "a".into(),
         summary: object(5).summary(),

@@ -204,8 +204,14 @@ impl DiskPlaces {
     }
 
     async fn keep_sweeping(&self, scrubbed_at: &parking_lot::Mutex<Timestamp>) {
-        let mut compared_at = None::<Instant>;
+        let (mut compared_at, mut known_starts) = (None::<Instant>, Vec::new());
         loop {
+            // A place that has restarted may have lost its latest entries.
+            let starts = self.starts().await.unwrap_or_default();
+            if starts.iter().any(|start| !known_starts.contains(start)) {
+                compared_at = None;
+            }
+            known_starts = starts;
             let is_due = has_passed(*scrubbed_at.lock(), SCRUB_INTERVAL);
             let swept = if is_due {
                 self.places.scrub().await.inspect(|_| *scrubbed_at.lock() = Timestamp::now())
@@ -217,6 +223,18 @@ impl DiskPlaces {
             tracing::debug!(?swept, "the logs' disks were swept");
             sleep(SWEEP_INTERVAL).await;
         }
+    }
+
+    /// The start of each place that has proved its age.
+    async fn starts(&self) -> Result<Vec<u64>> {
+        let places = Self::disks(self.metadata()).await?;
+        let keys = Vec::from_iter(places.into_iter().map(DiskRecord::key));
+        let records = self.metadata().get_many(&keys).await?;
+        let connector = &*self.directory.addresses.connector;
+        let asked =
+            records.iter().flatten().map(|it| describe(connector, &it.value, PROBE_PATIENCE));
+        let found = join_all(Vec::from_iter(asked)).await;
+        Ok(found.into_iter().flatten().filter(|it| it.is_proved).map(|it| it.start).collect())
     }
 
     async fn log(&self, disks: &[DiskRecord]) -> Result<()> {

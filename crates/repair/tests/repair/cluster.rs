@@ -13,7 +13,7 @@ use tessera_disk::*;
 use tessera_metadata::{Identity, Metadata};
 use tessera_objects::{Bucket, Error as MediumError, MemoryBucket, Payload};
 use tessera_repair::{Need, Needs, Order, Repair, Settings, Status};
-use tessera_runtime::{random, simulation};
+use tessera_runtime::{Reserve, random, simulation};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -33,6 +33,10 @@ pub(crate) struct Shared {
     pub(crate) cut: Mutex<BTreeSet<usize>>,
     /// What each machine's disk answers to every write, if it takes none.
     pub(crate) refusals: Mutex<BTreeMap<usize, fn() -> MediumError>>,
+    /// The machines whose disks have only their reserve left, and those whose writes hang.
+    pub(crate) down_to_reserve: Mutex<BTreeSet<usize>>,
+    pub(crate) frozen: Mutex<BTreeSet<usize>>,
+    pub(crate) trashed: Mutex<BTreeSet<String>>,
     pub(crate) interference: Mutex<Option<Interference>>,
     pub(crate) needed: Mutex<BTreeSet<String>>,
     pub(crate) acknowledged: Mutex<BTreeMap<String, VolumeId>>,
@@ -88,6 +92,12 @@ struct Refusing(Cluster, usize, Arc<MemoryBucket>);
 impl Bucket for Refusing {
     async fn put(&self, name: &str, payload: Payload) -> Result<(), MediumError> {
         self.0.refusals.lock().get(&self.1).map_or(Ok(()), |refusal| Err(refusal()))?;
+        if self.0.down_to_reserve.lock().contains(&self.1) && !Reserve::is_open() {
+            return Err(MediumError::Full);
+        }
+        while self.0.frozen.lock().contains(&self.1) {
+            sleep(Duration::from_secs(1)).await;
+        }
         self.2.put(name, payload).await
     }
 
@@ -118,6 +128,9 @@ impl Connector for Cluster {
 #[tessera_runtime::boxed]
 impl Needs for Cluster {
     async fn need_of(&self, name: &str) -> Result<Need> {
+        if self.trashed.lock().contains(name) {
+            return Ok(Need::Trashed);
+        }
         Ok(if self.needed.lock().contains(name) { Need::Live } else { Need::None })
     }
 }
@@ -126,6 +139,7 @@ impl Cluster {
     pub(crate) async fn of(machines: usize) -> Self {
         let (memory, servers, cut, refusals, interference, needed, acknowledged) =
             Default::default();
+        let (down_to_reserve, frozen, trashed) = Default::default();
         let metadata = Metadata::in_memory(4);
         let cluster = Self(Arc::new(Shared {
             metadata,
@@ -133,6 +147,9 @@ impl Cluster {
             servers,
             cut,
             refusals,
+            down_to_reserve,
+            frozen,
+            trashed,
             interference,
             needed,
             acknowledged,

@@ -106,6 +106,8 @@ fn writes_go_on_during_a_drain(planted: Option<&'static str>) {
         let cluster = Cluster::of(4).await;
         let volume = cluster.volume([0, 1, 2], "a", 30).await;
         cluster.repairer(Duration::ZERO);
+        // Nor does the first comparison, whose mends would seal the holders.
+        sleep(Duration::from_secs(1)).await;
         cluster.order(Order::Drain { disks: vec!["m0".into()] }).await.unwrap();
         for number in 0.. {
             if cluster.write(&volume, &format!("b{number}")).await.is_err() {

@@ -126,7 +126,12 @@ async fn until_drained(
         );
         let left: u64 = status.disks.iter().map(|it| it.volumes).sum();
         let problem = problem(&status).map_or(String::new(), |it| format!("; HELD UP: {it}"));
-        let line = format!("Draining: {left} volume(s) left{problem}");
+        let line = match left {
+            0 => format!(
+                "Draining: waiting for a worker to count the volumes and move the logs{problem}"
+            ),
+            _ => format!("Draining: {left} volume(s) left{problem}"),
+        };
         if line != said {
             output.note(&line);
             said = line;

@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
-use tessera_disk::{DiskRecord, DiskState, Holding, VolumeRecord};
+use tessera_disk::{Compared, DiskRecord, DiskState, Doubt, Holding, Scope, VolumeRecord};
 use tessera_objects::{Bucket, Error, Payload, Result, check_name, conformance};
 use tessera_volumes::{Settings, SilentDisks, Volumes};
 use tokio::time::{Instant, sleep};
@@ -390,4 +390,40 @@ async fn a_read_waits_in_line_at_one_holder_and_leaves_it_when_another_has_caugh
     };
     assert_eq!(tokio::join!(get(&node, &name), catch_up).0.unwrap(), noise(0, 1000));
     assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_disks_that_have_restarted_prove_no_absence_while_the_third_is_away() {
+    let cluster = Cluster::start(3).await;
+    let (node, metadata) = (cluster.node(), &cluster.metadata);
+    let name = put(&node, 0).await.unwrap();
+    for machine in [0, 1] {
+        cluster.lose_files(machine).await;
+    }
+    cluster.set(2, Fault::Killed);
+    let mut compared = Compared(cluster.machines.iter().map(|it| (it.0, Some(0))).collect());
+    compared.write(metadata).await.unwrap();
+    assert!(matches!(get(&node, &name).await, Err(Error::Unavailable { .. })));
+
+    let disks = DiskRecord::all(metadata).await.unwrap();
+    compared.0.extend(disks.iter().map(|it| (it.id, it.start)));
+    compared.write(metadata).await.unwrap();
+    assert!(matches!(get(&node, &name).await, Err(Error::NotFound { .. })));
+    for (disk, _) in &cluster.machines[..2] {
+        Doubt::new(volume_of(&name), *disk, Scope::Listing).raise(metadata).await.unwrap();
+    }
+    assert!(matches!(get(&node, &name).await, Err(Error::Unavailable { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_that_a_read_cannot_have_mended_is_left_in_doubt() {
+    let cluster = Cluster::start(3).await;
+    let node = cluster.node();
+    let name = put(&node, 0).await.unwrap();
+    cluster.rot_files(0).await;
+    cluster.set(0, Fault::Full);
+    assert_eq!(get(&node, &name).await.unwrap(), noise(0, 1000));
+    sleep(Duration::from_secs(1)).await;
+    let [doubt] = &Doubt::all(&cluster.metadata).await.unwrap()[..] else { panic!("not one") };
+    assert_eq!((doubt.value.disk, &doubt.value.scope), (cluster.machines[0].0, &Scope::of(&name)));
 }

@@ -32,6 +32,8 @@ pub(crate) enum Fault {
     /// It says that it has so much to write.
     Writing(u64),
     Full,
+    /// It takes only what may use the reserve.
+    DownToReserve,
     /// Its server has another key than the nodes.
     WrongKey,
 }
@@ -118,10 +120,15 @@ impl Cluster {
     }
 
     pub(crate) async fn rot_files(&self, machine: usize) {
+        self.rot_files_at(machine, 0).await;
+    }
+
+    /// Shorter files are spared.
+    pub(crate) async fn rot_files_at(&self, machine: usize, at: usize) {
         let files = &self.machines[machine].1;
         for file in self.files(machine).await {
             let mut bytes = files.get(&file, 0..u64::MAX).await.unwrap().to_vec();
-            bytes[0] ^= 1;
+            bytes.iter_mut().skip(at).take(1).for_each(|it| *it ^= 1);
             files.put(&file, bytes.into()).await.unwrap();
         }
     }
@@ -169,7 +176,14 @@ impl Line for Faulty {
                 tokio::time::sleep(work).await
             }
             (Some(Fault::Full), Request::Put { .. }) => return Err(Error::Full),
-            (Some(Fault::Full | Fault::Writing(_) | Fault::Queue(..)), _) => {}
+            (Some(Fault::Full), Request::Mend { .. })
+            | (Some(Fault::DownToReserve), Request::Put { may_use_reserve: false, .. }) => {
+                return Err(Error::Full);
+            }
+            (
+                Some(Fault::Full | Fault::DownToReserve | Fault::Writing(_) | Fault::Queue(..)),
+                _,
+            ) => {}
         }
         cluster.traffic.lock().sent += body.content_length();
         if let Request::Put { is_read_back: true, .. } = request {

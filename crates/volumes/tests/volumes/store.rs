@@ -203,6 +203,60 @@ async fn a_full_cluster_refuses_uploads_serves_reads_and_frees_space() {
     write(&store, 2).await.unwrap();
 }
 
+/// Writes a long file, and then one that shares its first third.
+async fn write_two_that_overlap(store: &Store, repository: RepositoryId) -> (Root, Bytes) {
+    let write = async |bytes: Bytes| {
+        let declared = DeclaredFile { size: bytes.len() as u64, sha256: None };
+        let body = stream::iter([Ok::<_, Infallible>(bytes)]);
+        store.write(repository, declared, WriteOptions::default(), body).await.unwrap().1
+    };
+    let (long, short) = (noise(0, 1_500_000), noise(0, 500_000));
+    write(long).await;
+    (write(short.clone()).await, short)
+}
+
+async fn purge_all_but(store: &Store, repository: RepositoryId, kept: &Root) {
+    let files = store.list_roots(repository, None, 9).await.unwrap();
+    let others = files.iter().filter(|it| it.1.size != kept.size).map(|it| it.0);
+    store.purge(repository, &Vec::from_iter(others)).await.unwrap();
+}
+
+async fn read_whole(store: &Store, root: &Root) -> Vec<u8> {
+    let cold = store.reopen(Default::default());
+    cold.read(root, 0..root.size).try_collect::<Vec<_>>().await.unwrap().concat()
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_have_just_refused_an_upload_take_a_compaction_into_their_reserve() {
+    let cluster = Cluster::start(3).await;
+    let (store, repository) = (store_on(&cluster, &[]), repository());
+    let (kept, bytes) = write_two_that_overlap(&store, repository).await;
+    purge_all_but(&store, repository, &kept).await;
+    (0..3).for_each(|machine| cluster.set(machine, Fault::DownToReserve));
+    assert_eq!(write(&store, 2).await.unwrap_err().kind(), ErrorKind::Full);
+    assert_eq!(collect(&store).await.compacted_packs, 1);
+    assert!(read_whole(&store, &kept).await == bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_frame_in_every_copy_harms_only_the_files_that_need_it_and_goes_with_them() {
+    let cluster = Cluster::start(3).await;
+    let (store, repository) = (store_on(&cluster, &[]), repository());
+    let (kept, bytes) = write_two_that_overlap(&store, repository).await;
+    for machine in 0..3 {
+        cluster.rot_files_at(machine, 1_200_000).await;
+    }
+    assert_eq!(damaged_files(&store).await, 1);
+    purge_all_but(&store, repository, &kept).await;
+    assert_eq!(damaged_files(&store).await, 0);
+    for _ in 0..2 {
+        collect(&store).await;
+    }
+    let records: Vec<_> = store.metadata().scan_table::<PackRecord>().try_collect().await.unwrap();
+    assert!(records.iter().all(|(_, it)| !it.value.damaged && it.value.object_bytes < 1_000_000));
+    assert!(read_whole(&store, &kept).await == bytes);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_check_finds_a_pack_that_every_disk_has_lost_and_an_upload_heals_it() {
     let cluster = Cluster::start(3).await;

@@ -160,17 +160,50 @@ async fn a_server_starts_and_proves_its_disk_although_another_program_has_filled
         exec "$0" "$@""#;
     let mut disks = DiskServers::start(4).await?;
     let node = disks.node().start().await?;
+    restart_after(&mut disks, SCRIPT).await?;
+    until_one_is_full(&node).await
+}
+
+/// Starts the first server again, from a script that has mounts of its own.
+async fn restart_after(disks: &mut DiskServers, script: &str) -> Result<()> {
     let (disk, server) = (disks.disk(0), &mut disks.servers[0]);
     server.kill();
     let program = std::mem::replace(&mut server.launch.program, "unshare".into());
-    let script = format!("DISK={disk:?}{SCRIPT}");
+    let script = format!("DISK={disk:?}{script}");
     let wrapper = ["--map-root-user", "--mount", "sh", "-c", &script].map(OsString::from);
     server.launch.arguments.splice(..0, wrapper.into_iter().chain([program.into()]));
-    server.restart().await?;
+    server.restart().await
+}
+
+async fn until_one_is_full(node: &Node) -> Result<()> {
     eventually("it is up, and has no room", async || {
-        let status = list(&node).await?;
+        let status = list(node).await?;
         let all = status["disks"].as_array().context("no disks")?;
         Ok(all.iter().any(|it| it["state"] == "up" && it["free_bytes"] == 0))
     })
     .await
+}
+
+#[tokio::test]
+async fn a_disk_that_has_used_its_inodes_is_full_and_still_makes_its_marks() -> Result<()> {
+    const SCRIPT: &str = r#"
+        mount -t tmpfs -o size=400m,nr_inodes=400 tmpfs "$DISK"
+        mkdir "$DISK/ballast"
+        (cd "$DISK/ballast" && seq 360 | xargs touch)
+        exec "$0" "$@""#;
+    let mut disks = DiskServers::start(4).await?;
+    let node = disks.node().start().await?;
+    restart_after(&mut disks, SCRIPT).await?;
+    until_one_is_full(&node).await
+}
+
+#[tokio::test]
+async fn a_server_in_a_container_must_be_told_its_machine() -> Result<()> {
+    let (disks, folder) = (DiskServers::start(1).await?, tempfile::tempdir()?);
+    let mut serve = tokio::process::Command::new(&disks.servers[0].launch.program);
+    serve.args(["disk", "serve", "--listen", "127.0.0.1:0", "--disk"]).arg(folder.path());
+    let refusal = serve.env("TESSERA_IN_CONTAINER", "1").output().await?;
+    let said = String::from_utf8_lossy(&refusal.stderr);
+    ensure!(!refusal.status.success() && said.contains("--machine"), "{said}");
+    Ok(())
 }
