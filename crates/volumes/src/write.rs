@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tessera_disk::{COPIES, Error as DiskError, Fill, Object, VolumeId};
+use tessera_disk::{
+    COPIES, Error as DiskError, Fill, MARK_INTERVAL, MAX_OBJECT_BYTES, Object, VolumeId,
+};
 use tessera_objects::{Error, Payload, Result};
 use tessera_runtime::headway::{self, Headway};
 use tessera_runtime::{background, random};
@@ -38,13 +40,20 @@ impl Volumes {
         };
         // Each disk has its turns, so one that stores wrong bytes is soon found out.
         let reader = usize::from(random::<u16>()) % COPIES;
-        let writes = volume.holders.iter().enumerate().map(|(number, holder)| {
+        let write = |(number, holder)| {
             let object = object.clone();
             let object = if number == reader { object } else { object.without_read_back() };
             self.write_to(holder, id, name, object)
-        });
-        let fills = try_join_all(writes).await?;
-        self.close_if_filled(volume, fills[0]);
+        };
+        // A refusal leaves strays on the others, until they are full too. So whoever may refuse is asked first.
+        let mut holders = Vec::from_iter(volume.holders.iter().enumerate());
+        holders.sort_by_cached_key(|(_, holder)| room_on(holder));
+        let (mut fill, mut holders) = (Fill::default(), holders.into_iter().peekable());
+        while let Some(tight) = holders.next_if(|(_, it)| room_on(it) < MAX_OBJECT_BYTES as u64) {
+            fill = write(tight).await?;
+        }
+        let fills = try_join_all(holders.map(write)).await?;
+        self.close_if_filled(volume.clone(), fills.first().copied().unwrap_or(fill));
         Ok(())
     }
 
@@ -78,6 +87,14 @@ impl Volumes {
             tracing::debug!(cause, name, "a write needs another volume");
             Error::NeedsNewKey { cause }
         })
+    }
+}
+
+/// A disk's record says how much it had free at its last mark.
+fn room_on(holder: &Link) -> u64 {
+    match holder.refusal_within(MARK_INTERVAL) {
+        Some(Refusal::Full) => 0,
+        _ => holder.record().space.free_bytes,
     }
 }
 

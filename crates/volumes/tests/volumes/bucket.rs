@@ -427,3 +427,20 @@ async fn a_damaged_copy_that_a_read_cannot_have_mended_is_left_in_doubt() {
     let [doubt] = &Doubt::all(&cluster.metadata).await.unwrap()[..] else { panic!("not one") };
     assert_eq!((doubt.value.disk, &doubt.value.scope), (cluster.machines[0].0, &Scope::of(&name)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_a_full_disk_goes_on_refusing_leave_nothing_on_the_others() {
+    let cluster = Cluster::start(3).await;
+    let node = cluster.node();
+    cluster.set(1, Fault::Full);
+    put(&node, 0).await.unwrap_err();
+    cluster.take_calls("put");
+    for number in 1..5 {
+        sleep(Duration::from_secs(2)).await;
+        put(&node, number).await.unwrap_err();
+    }
+    assert_eq!(cluster.take_calls("put"), [1; 4]);
+    cluster.heal();
+    sleep(Duration::from_secs(2)).await;
+    put(&node, 5).await.unwrap();
+}
