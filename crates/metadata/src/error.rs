@@ -26,6 +26,8 @@ pub enum Error {
          {MAX_OPERATIONS} operations and {MAX_BYTES} bytes"
     )]
     TooLarge { operations: usize, bytes: usize },
+    #[error("records of several partitions cannot be read as of one instant")]
+    SpansPartitions,
     #[error("the metadata record {key} is damaged; see \"Damaged metadata\" in the runbooks")]
     DamagedRecord { key: String },
     #[error("the metadata store is damaged ({cause}); restore it from a backup")]
@@ -118,6 +120,7 @@ impl Error {
             | Self::UnusableBackup { .. } => ErrorKind::Corrupt,
             Self::UnknownFormat { .. }
             | Self::NewerFormat { .. }
+            | Self::SpansPartitions
             | Self::PartitionCount { .. }
             | Self::ForeignPartition { .. }
             | Self::Misconfigured { .. } => ErrorKind::Internal,

@@ -16,7 +16,7 @@ use crate::partitioning::Partitioning;
 use crate::record::decode;
 use crate::unmoved_names::UnmovedNames;
 use crate::{
-    Key, Keys, MAX_OPERATIONS, MemoryEngine, Partition, Record, Result, StaleView, Versioned,
+    Error, Key, Keys, MAX_OPERATIONS, MemoryEngine, Partition, Record, Result, StaleView, Versioned,
 };
 
 /// How many calls one `get_many` keeps in flight.
@@ -88,14 +88,18 @@ impl Metadata {
         self.get_together(key).await
     }
 
-    /// Records of different types from one partition, all as of one instant. There must be at least
-    /// one key, and at most [`MAX_OPERATIONS`].
+    /// Records of different types from one partition, all as of one instant. It fails for over
+    /// [`MAX_OPERATIONS`] keys, so a list of any length is for [`Self::get_each`].
     pub async fn get_together<K: Keys>(&self, keys: K) -> Result<K::Records> {
         let mut encoded = Vec::new();
         keys.encode(&mut encoded);
-        let partition = encoded[0].0;
-        assert!(encoded.iter().all(|(other, _)| *other == partition), "no read spans partitions");
-        assert!(encoded.len() <= MAX_OPERATIONS, "too many keys for one instant");
+        let Some(&(partition, _)) = encoded.first() else { return keys.decode(&mut [].iter()) };
+        if encoded.iter().any(|(other, _)| *other != partition) {
+            return Err(Error::SpansPartitions);
+        }
+        if encoded.len() > MAX_OPERATIONS {
+            return Err(Error::TooLarge { operations: encoded.len(), bytes: 0 });
+        }
         if !self.has(partition) {
             return keys.decode(&mut vec![None; encoded.len()].iter());
         }
@@ -103,6 +107,26 @@ impl Metadata {
         let encoded = encoded.into_iter().map(|(_, key)| key).collect();
         let read = self.engine.get_many(partition, encoded);
         keys.decode(&mut timed(Phase::Metadata, read).await?.iter())
+    }
+
+    /// Any number of `groups` of records from one partition, in as few calls as their keys fit in. Each group is
+    /// read as of one instant.
+    pub async fn get_each<K: Keys + Sync>(&self, groups: &[K]) -> Result<Vec<K::Records>>
+    where
+        K::Records: Send,
+    {
+        let (mut found, mut left) = (Vec::with_capacity(groups.len()), groups);
+        while !left.is_empty() {
+            let mut encoded = Vec::new();
+            let fits = |group: &&K| {
+                group.encode(&mut encoded);
+                encoded.len() <= MAX_OPERATIONS
+            };
+            let (some, rest) = left.split_at(left.iter().take_while(fits).count().max(1));
+            found.extend(self.get_together(Vec::from_iter(some)).await?);
+            left = rest;
+        }
+        Ok(found)
     }
 
     /// Any number of records from any partitions, in the order of `keys`. Up to

@@ -255,3 +255,17 @@ async fn a_store_whose_creator_has_stopped_is_finished_by_another_node() {
     assert!(creator.await.is_err());
     Metadata::open(engine, 8).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_read_of_any_shape_gets_an_answer_and_a_long_one_is_cut_by_its_keys() {
+    let metadata = Metadata::in_memory(2);
+    let key = |number: u32| Key::<Note>::new(FIRST).with(number.to_be_bytes());
+    assert!(metadata.put_if(&key(599), None, &Note(7)).await.unwrap().is_committed());
+    let groups = Vec::from_iter((0..200).map(|n| (key(3 * n), key(3 * n + 1), key(3 * n + 2))));
+    assert!(matches!(metadata.get_together(&groups).await, Err(Error::TooLarge { .. })));
+    let apart = (key(0), Key::<Note>::new(Partition(1)));
+    assert!(matches!(metadata.get_together(apart).await, Err(Error::SpansPartitions)));
+    assert!(metadata.get_together(Vec::<Key<Note>>::new()).await.unwrap().is_empty());
+    let mut found = metadata.get_each(&groups).await.unwrap();
+    assert_eq!((found.len(), found.pop().unwrap().2.unwrap().value), (200, Note(7)));
+}
