@@ -29,7 +29,7 @@ What a one-file commit costs, on a store in memory (`a_commit_costs_what_it_chan
 
 That test allowed 10,000 bytes before, and twice the reads for the larger folder. Its limits were raised to 15,000, and to three times for a node's first commit. A git tree is flat, so its hash needs all of it: 6 MB here. At first every change by another node made a gateway read all of that again, and now the pieces are kept in memory.
 
-**`.gitattributes`.** Patterns by extension, as the Hugging Face Hub begins with, would need a search for the inline files that they match. A file in each folder would clutter every clone. So each file that the user's rules get wrong has one exact rule at the top, up to 256 KiB, since git tries every rule on every file.
+**`.gitattributes`.** Patterns by extension, as the Hugging Face Hub begins with, would need a search for the inline files that they match. A file in each folder would clutter every clone. So each file that the user's rules get wrong has one exact rule at the top, up to 256 KiB, since git tries every rule on every file. That lost rules in silence, and [they are now widened](git-attributes.md).
 
 ## Fetching
 

@@ -1,16 +1,24 @@
-//! The lengths of LFS pointers that do not have the usual form.
+//! Which blobs are LFS pointers, and the lengths of those that do not have the usual form.
 //!
 //! Listings give the length of a large file's pointer, which nearly always follows from the file's
 //! hash and size. But a pointer that was imported from git may have other line ends or further
 //! keys. Its length has a record of its own, so that trees stay as they are for all other files.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
 use tessera_store::RepositoryId;
 
 use crate::{BlobId, Catalog, File, Result};
+
+const VERSIONS: [&str; 3] = [
+    "https://git-lfs.github.com/spec/v1",
+    "https://hawser.github.com/spec/v1",
+    "http://git-media.io/v/2",
+];
 
 /// The length in bytes of one unusual pointer. It is stored before any tree that has the pointer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -27,7 +35,55 @@ impl PointerLength {
     }
 }
 
+/// The hash and the size that a text points to, by the rules of git-lfs.
+fn pointed(text: &str) -> Option<(Sha256, u64)> {
+    let hash = |value: &str| {
+        let digits = value.strip_prefix("sha256:")?;
+        digits.parse::<Sha256>().ok().filter(|it| it.to_string() == digits)
+    };
+    let (mut values, mut extensions) = (Vec::new(), BTreeMap::new());
+    for line in text.trim().lines().filter(|it| !it.is_empty()) {
+        let (key, value) = line.split_once(' ')?;
+        if key == *["version", "oid", "size"].get(values.len())? {
+            values.push(value);
+        } else {
+            extensions.insert(key, value);
+        }
+    }
+    let mut last_priority = None;
+    for (key, value) in extensions {
+        let [priority @ b'0'..=b'9', b'-', first, ..] = *key.strip_prefix("ext-")?.as_bytes()
+        else {
+            return None;
+        };
+        let is_new = last_priority.replace(priority) != Some(priority);
+        hash(value).filter(|_| is_new && (first.is_ascii_alphanumeric() || first == b'_'))?;
+    }
+    let [version, oid, size] = values[..] else { return None };
+    let size = size.parse::<i64>().ok()?.try_into().ok()?;
+    VERSIONS.contains(&version).then_some((hash(oid)?, size))
+}
+
 impl File {
+    /// The lengths that a pointer can have.
+    pub const POINTER_BYTES: RangeInclusive<u64> = 114..=1023;
+
+    /// The file for a blob with this id and content: the large one that it points to, or else itself.
+    pub fn of_blob(blob: BlobId, content: &[u8]) -> Self {
+        match Self::pointed_to_by(content) {
+            Some((sha256, size)) => Self { sha256, size, blob, lfs: true },
+            None => {
+                Self { sha256: Sha256::of(content), size: content.len() as u64, blob, lfs: false }
+            }
+        }
+    }
+
+    /// The hash and the size of a large file, if git-lfs takes `content` for its pointer.
+    pub fn pointed_to_by(content: &[u8]) -> Option<(Sha256, u64)> {
+        Self::POINTER_BYTES.contains(&(content.len() as u64)).then_some(())?;
+        pointed(&String::from_utf8_lossy(content))
+    }
+
     /// Whether it is a large file whose pointer is not the one that git-lfs would write.
     pub fn has_unusual_pointer(&self) -> bool {
         self.lfs && *self != Self::lfs(self.sha256, self.size)

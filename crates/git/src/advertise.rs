@@ -8,7 +8,8 @@ use crate::wire::{FLUSH, NO_ID, put_line};
 
 const OF_FETCHES: &str = "multi_ack_detailed side-band-64k ofs-delta thin-pack shallow deepen-since deepen-not \
     deepen-relative include-tag no-progress filter allow-tip-sha1-in-want allow-reachable-sha1-in-want";
-const OF_PUSHES: &str = "report-status delete-refs side-band-64k atomic ofs-delta quiet";
+/// A thin pack may need a file that has been purged or blocked, and over HTTP only the server can ask for another.
+const OF_PUSHES: &str = "report-status delete-refs side-band-64k atomic ofs-delta quiet no-thin";
 const AGENT: &str = concat!("agent=tessera/", env!("CARGO_PKG_VERSION"));
 
 /// The two things that git asks of a server.

@@ -201,8 +201,10 @@ impl Import<'_> {
             }
             let file = match ours {
                 Ours::Agreed(files) => files.get(&path).copied(),
-                _ => listed.remove(&path).flatten().filter(|file| file.blob.0 == id.0),
+                _ => listed.remove(&path).flatten(),
             };
+            // A tree can have a name twice, and the catalog has only one of those files.
+            let file = file.filter(|file| file.blob.0 == id.0);
             if mode.is_commit() {
                 continue;
             }
@@ -243,7 +245,10 @@ impl Import<'_> {
             Some(file) => GitObject::File(file),
             None => {
                 let content = self.pack.get(id, GitKind::Blob)?;
-                GitObject::File(self.objects.import_inline(content).await?)
+                match File::pointed_to_by(&content) {
+                    Some(_) => GitObject::of_blob(content),
+                    None => GitObject::File(self.objects.import_inline(content).await?),
+                }
             }
         };
         self.put(id, object).await

@@ -8,6 +8,7 @@
 //! | `import.rs` | Checks a pack against the catalog's files, and stores it |
 //! | `differ.rs` | What a commit changes |
 //! | `read.rs`, `parse.rs` | Any object's exact bytes, and what they say |
+//! | `mend.rs` | Mends the records of blobs that were taken for inline files |
 //! | `advertise.rs` | The refs as git is shown them |
 //! | `fetch/` | Serves clones and fetches |
 //! | `push/` | Checks and stores a push |
@@ -16,6 +17,7 @@ mod advertise;
 mod differ;
 mod fetch;
 mod import;
+mod mend;
 mod pack;
 mod parse;
 mod plan;
@@ -70,7 +72,9 @@ pub enum Error {
     Declined(String),
     #[error("the object {0} is missing, or does not have the bytes of its id: run `tessera check`")]
     Damaged(GitId),
-    #[error("a pack could not be kept in a temporary file: {0}. Set TMPDIR to a folder with room")]
+    #[error(
+        "a pack could not be kept in a temporary file: {0}. A push needs room in the data directory, and an import in TMPDIR"
+    )]
     Spool(#[from] std::io::Error),
     #[error(transparent)]
     Catalog(#[from] tessera_catalog::Error),

@@ -5,6 +5,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io::{Read, Seek, SeekFrom, Write};
+use std::path::PathBuf;
 
 use bytes::Bytes;
 use gix_object::Kind;
@@ -14,7 +15,8 @@ use gix_pack::data::{self, DecodeLimits};
 use sha1::{Digest, Sha1};
 use tempfile::SpooledTempFile;
 use tessera_catalog::{GitId, GitKind};
-use tessera_runtime::{background, charge};
+use tessera_runtime::{Charge, background, charge};
+use tessera_store::{Error as StoreError, RepositoryId, Store};
 use tokio::sync::Semaphore;
 
 use crate::{Error, Objects, Result};
@@ -24,8 +26,11 @@ const MOST_OBJECT_BYTES: usize = 512 << 20;
 /// The largest that a push may have. It is the tree of some 300,000 files in one folder.
 const MOST_PUSHED_BYTES: usize = 16 << 20;
 const MOST_PUSHED_OBJECTS: u32 = 2_000_000;
-/// A few bytes of a pack can stand for many mebibytes, so all that is decoded counts against this.
+/// A few bytes of a pack can stand for many mebibytes, so each object counts against this. So does each further
+/// use of one that can be named again and again, and the part of a chain of deltas that is longer than git makes them.
 const MOST_PUSHED_WORK_BYTES: u64 = 32 << 30;
+/// Git's chains have up to 50 deltas, and each is applied in a buffer that has room for some objects.
+const USUAL_CHAIN_COST: u64 = 50 * 4;
 /// A push is indexed in steps of so much work, so that it ends with its request.
 const STEP_BYTES: u64 = 64 << 20;
 /// Zlib does no better.
@@ -43,19 +48,45 @@ static LONG_PACKS_AT_ONCE: Semaphore = Semaphore::const_new(2);
 pub struct Spool {
     unwritten: Vec<u8>,
     file: Option<std::fs::File>,
+    /// A push's share of `upload_disk`, and its folder. The operator bounds imports, which wait in `TMPDIR`.
+    room: Option<(Charge, PathBuf)>,
+}
+
+/// A pack in a file, which keeps its share of the disk.
+struct Mapped(memmap2::Mmap, #[expect(dead_code, reason = "it is only held")] Option<Charge>);
+
+impl AsRef<[u8]> for Mapped {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+fn take_room(room: Option<&mut Charge>, bytes: usize) -> Result<()> {
+    let has_room = room.is_none_or(|it| it.try_grow(bytes as u64));
+    has_room.then_some(()).ok_or(StoreError::SpoolFull.into())
 }
 
 #[tessera_runtime::boxed]
 impl Spool {
+    /// For a push to this repository.
+    pub fn of_push(store: &Store, repository: RepositoryId) -> Self {
+        let (charge, folder) = store.upload_disk(repository);
+        Self { room: Some((charge, folder.to_owned())), ..Self::default() }
+    }
+
     /// Adds its next bytes.
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
         self.unwritten.extend_from_slice(bytes);
-        if self.unwritten.len() > IN_MEMORY_BYTES {
-            let file = self.file.take().map_or_else(tempfile::tempfile, Ok)?;
-            let file = self.file.insert(file);
-            tessera_runtime::in_place(|| file.write_all(&self.unwritten))?;
-            self.unwritten.clear();
-        }
+        if self.unwritten.len() > IN_MEMORY_BYTES { self.move_to_disk() } else { Ok(()) }
+    }
+
+    fn move_to_disk(&mut self) -> Result<()> {
+        take_room(self.room.as_mut().map(|it| &mut it.0), self.unwritten.len())?;
+        let folder = || self.room.as_ref().map_or_else(std::env::temp_dir, |it| it.1.clone());
+        let file = self.file.take().map_or_else(|| tempfile::tempfile_in(folder()), Ok)?;
+        let file = self.file.insert(file);
+        tessera_runtime::in_place(|| file.write_all(&self.unwritten))?;
+        self.unwritten.clear();
         Ok(())
     }
 
@@ -68,13 +99,15 @@ impl Spool {
     }
 
     /// All that has arrived.
-    pub fn into_bytes(self) -> Result<Bytes> {
-        let Some(mut file) = self.file else { return Ok(self.unwritten.into()) };
-        tessera_runtime::in_place(|| file.write_all(&self.unwritten))?;
+    pub fn into_bytes(mut self) -> Result<Bytes> {
+        if self.file.is_some() {
+            self.move_to_disk()?;
+        }
+        let Some(file) = self.file else { return Ok(self.unwritten.into()) };
         #[allow(unsafe_code, reason = "gitoxide reads a pack as one slice")]
         // SAFETY: the file has no name, and its only handle is dropped here, so nothing changes it.
         let map = unsafe { memmap2::Mmap::map(&file) }?;
-        Ok(Bytes::from_owner(map))
+        Ok(Bytes::from_owner(Mapped(map, self.room.map(|it| it.0))))
     }
 }
 
@@ -87,6 +120,7 @@ pub struct Pack {
     /// The bases that a thin pack leaves out, each with its place and length in `outside_bytes`.
     outside: BTreeMap<GitId, (Kind, u64, usize)>,
     outside_bytes: SpooledTempFile,
+    outside_room: Option<Charge>,
     /// The offset of the first entry that is not in the index, and how many those are.
     next: u64,
     left: u32,
@@ -113,6 +147,9 @@ impl Pack {
         if pack.left > MOST_PUSHED_OBJECTS {
             return Err(Error::TooMuch("2,000,000 objects"));
         }
+        let (room, folder) = objects.store.upload_disk(objects.repository);
+        pack.outside_bytes = tempfile::spooled_tempfile_in(IN_MEMORY_BYTES, folder);
+        pack.outside_room = Some(room);
         while pack.left > 0 {
             let step = move || pack.index(STEP_BYTES, |_, _| {}).map(|base| (pack, base));
             let base;
@@ -187,6 +224,7 @@ impl Pack {
             bases: MemoryCappedHashmap::new(CACHE_BYTES.min(most_bytes)),
             outside: BTreeMap::new(),
             outside_bytes: SpooledTempFile::new(IN_MEMORY_BYTES),
+            outside_room: None,
             next: data::header::SIZE as u64,
             work_left,
         })
@@ -224,8 +262,8 @@ impl Pack {
     }
 
     fn add_base(&mut self, id: GitId, kind: GitKind, bytes: &[u8]) -> Result<()> {
-        // Each takes room on disk too.
         self.spend(16 * bytes.len() as u64)?;
+        take_room(self.outside_room.as_mut(), bytes.len())?;
         let kind = KINDS.into_iter().find(|it| it.1 == kind).expect("all are listed").0;
         self.outside.insert(id, (kind, self.outside_bytes.seek(SeekFrom::End(0))?, bytes.len()));
         Ok(self.outside_bytes.write_all(bytes)?)
@@ -267,8 +305,12 @@ impl Pack {
             ))
         })?;
         // The objects along a chain of deltas may be far longer than its result.
-        let each = bytes.capacity() + INDEX_ENTRY_BYTES;
-        self.spend(each as u64 * (u64::from(decoded.num_deltas) + 1))?;
+        let [length, each] =
+            [bytes.len(), bytes.capacity()].map(|it| (it + INDEX_ENTRY_BYTES) as u64);
+        let excess =
+            (each * u64::from(decoded.num_deltas)).saturating_sub(USUAL_CHAIN_COST * length);
+        let is_counted = offset == self.next || decoded.kind != Kind::Blob;
+        self.spend(excess + if is_counted { length } else { 0 })?;
         Ok(Decoded::Object(decoded.kind, bytes, start + decoded.compressed_size as u64))
     }
 }
@@ -279,3 +321,28 @@ const KINDS: [(Kind, GitKind); 4] = [
     (Kind::Blob, GitKind::Blob),
     (Kind::Tag, GitKind::Tag),
 ];
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_versions_of_a_file_count_as_their_lengths_however_they_are_chained() {
+        let script = r#"git init -q; for n in $(seq 120); do
+                seq $n $((n * 10 + 9000)) | git hash-object -w --stdin
+            done | git pack-objects -q --stdout --depth=50 --delta-base-offset"#;
+        let folder = tempfile::TempDir::new().unwrap();
+        let mut git = std::process::Command::new("sh");
+        git.args(["-ec", script]).current_dir(&folder).env("HOME", folder.path());
+        let mut unpacked = 0;
+        let count = |_, bytes: &[u8]| unpacked += bytes.len() as u64;
+        let mut pack = Pack::read(git.output().unwrap().stdout.into(), 1 << 20, count).unwrap();
+        // As for files of some mebibytes, of which it holds hardly any.
+        pack.bases = MemoryCappedHashmap::new(1);
+        assert_eq!(pack.ids(GitKind::Blob).len(), 120);
+        for id in pack.ids(GitKind::Blob) {
+            pack.get(id, GitKind::Blob).unwrap();
+        }
+        assert!((unpacked..unpacked * 11 / 10).contains(&(u64::MAX - pack.work_left)));
+    }
+}

@@ -5,15 +5,9 @@
 use gix_object::TreeRef;
 use gix_object::bstr::ByteSlice;
 use gix_object::tree::EntryRef;
-use tessera_catalog::{BlobId, File, GitId, GitKind};
-use tessera_chunking::Sha256;
+use tessera_catalog::{GitId, GitKind};
 
 use crate::{Error, Result};
-
-/// Git-lfs takes nothing longer for a pointer.
-const LONGEST_POINTER: usize = 1024;
-const POINTER_VERSIONS: [&str; 2] =
-    ["https://git-lfs.github.com/spec/v1", "https://hawser.github.com/spec/v1"];
 
 /// A commit's place in history.
 #[derive(Clone)]
@@ -67,19 +61,4 @@ pub(crate) fn common_ends<T: PartialEq>(one: &[T], other: &[T]) -> (usize, usize
     let start = one.iter().zip(other).take_while(|it| it.0 == it.1).count();
     let ends = one[start..].iter().rev().zip(other[start..].iter().rev());
     (start, ends.take_while(|it| it.0 == it.1).count())
-}
-
-/// The catalog's file for a blob: the large file that it points to, or else itself.
-pub(crate) fn file_of(id: GitId, content: &[u8]) -> File {
-    let pointed = || {
-        let text = str::from_utf8(content).ok().filter(|it| it.len() < LONGEST_POINTER)?;
-        let value = |key| text.lines().find_map(|line| line.trim().strip_prefix(key));
-        POINTER_VERSIONS
-            .contains(&text.lines().next()?.trim().strip_prefix("version ")?)
-            .then_some(())?;
-        let (sha256, size) = (value("oid sha256:")?.parse().ok()?, value("size ")?.parse().ok()?);
-        Some(File { sha256, size, blob: BlobId(id.0), lfs: true })
-    };
-    let (size, blob) = (content.len() as u64, BlobId(id.0));
-    pointed().unwrap_or_else(|| File { sha256: Sha256::of(content), size, blob, lfs: false })
 }

@@ -11,7 +11,6 @@ use tessera_store::{Blocked, Error as StoreError, Root};
 
 use crate::{Error, Objects, Result};
 
-const ROOTS_AT_ONCE: usize = 200;
 /// A pack that has begun cannot be sent again.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(120);
 
@@ -48,24 +47,16 @@ impl Objects<'_> {
             (of_file, whole.map(|it| block(it.sha256)))
         });
         let keys = Vec::from_iter(keys);
-        let is_needed = |it: &(Option<_>, Option<_>)| it.0.is_some() || it.1.is_some();
-        let (needed, mut found) =
-            (Vec::from_iter(keys.iter().filter(|it| is_needed(it))), Vec::new());
-        for some in needed.chunks(ROOTS_AT_ONCE) {
-            let read = || async { Ok(metadata.get_together(some.to_vec()).await?) };
-            found.extend(patiently(LONGEST_OUTAGE, may_pass, read).await?);
-        }
-        let (mut found, mut roots) = (found.into_iter(), Vec::new());
+        let read = || async { Ok(metadata.get_each(&keys).await?) };
+        let (found, mut roots) = (patiently(LONGEST_OUTAGE, may_pass, read).await?, Vec::new());
         // For each object that is not withheld, whether it has one of `roots`.
-        let has_roots = Vec::from_iter(keys.iter().map(|keys| {
-            match is_needed(keys).then(|| found.next()).flatten().unwrap_or_default() {
-                (None, None | Some(None)) => Some(false),
-                (Some((Some(root), None)), None | Some(None)) => {
-                    roots.push(root.value);
-                    Some(true)
-                }
-                _ => None,
+        let has_roots = Vec::from_iter(found.into_iter().map(|records| match records {
+            (None, None | Some(None)) => Some(false),
+            (Some((Some(root), None)), None | Some(None)) => {
+                roots.push(root.value);
+                Some(true)
             }
+            _ => None,
         }));
         let read = || self.store.read_together(&roots);
         let mut contents = patiently(LONGEST_OUTAGE, may_pass, read).await?.into_iter();
@@ -99,7 +90,7 @@ impl Objects<'_> {
             GitObject::File(file) if !file.lfs && file.size > most_bytes as u64 => None,
             object => self.bytes_of_all(vec![(id, object)]).await?.pop().flatten(),
         };
-        let advice = "which is purged, blocked or too large: push with --no-thin";
+        let advice = "which is purged, blocked or too large: push it again with git, which then sends it whole";
         object.ok_or_else(|| {
             Error::Declined(format!("this is sent as a change to the blob {id}, {advice}"))
         })

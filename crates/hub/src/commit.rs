@@ -86,6 +86,8 @@ pub struct Draft {
     /// The most that the inline files in memory have come to.
     charged_bytes: usize,
     paths_bytes: usize,
+    /// The path of an inline file that git-lfs would take for a pointer.
+    pointer_text: Option<String>,
 }
 
 #[tessera_runtime::boxed]
@@ -188,6 +190,7 @@ impl Hub {
             unstored_bytes: 0,
             charged_bytes: 0,
             paths_bytes: 0,
+            pointer_text: None,
         })
     }
 
@@ -196,6 +199,9 @@ impl Hub {
         let change = match operation {
             Operation::Inline(path, content) => {
                 check_path(&path)?;
+                if File::pointed_to_by(&content).is_some() {
+                    draft.pointer_text = Some(path.clone());
+                }
                 Change::Put(path, self.keep_inline(draft, content).await?)
             }
             Operation::Lfs(path, sha256, size) => {
@@ -245,6 +251,9 @@ impl Hub {
             self.settle_sizes(draft).await?;
             let keys = self.catalog.keys(draft.repository.id);
             return Box::pin(KeyCommit { hub: self, draft, keys }.make()).await;
+        }
+        if let Some(path) = &draft.pointer_text {
+            return Err(Error::ResemblesAPointer(path.clone()));
         }
         let is_inline = |change: &Change| matches!(change, Change::Put(_, File { lfs: false, .. }));
         let has_inline_files = draft.proposal.changes.iter().any(is_inline);

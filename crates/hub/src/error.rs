@@ -76,7 +76,7 @@ pub enum Error {
     )]
     StaleChunks(tessera_store::Error),
     #[error(
-        "{0:?} is the text of a Git LFS pointer, and the legacy hub would serve another file in its place: upload it with Git LFS or Xet, as preupload advises"
+        "{0:?} is the text of a Git LFS pointer, which git takes for the file that it names: upload it with Git LFS or Xet, as preupload advises"
     )]
     ResemblesAPointer(String),
     #[error(

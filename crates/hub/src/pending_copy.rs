@@ -9,6 +9,7 @@ use tessera_catalog::{
     Catalog, Commit, CopiedRefs, Error as CatalogError, Pending, Reached, RepositoryName,
 };
 use tessera_chunking::Sha256;
+use tessera_git::Objects;
 use tessera_metadata::{Key, Metadata};
 use tessera_runtime::{ErrorKind, fault};
 use tessera_store::RepositoryId;
@@ -48,6 +49,8 @@ impl<'a> PendingCopy<'a> {
             return Ok((hold(|| catalog.list_commits(source)).await?, None));
         }
         let (reached, _) = hold(|| catalog.reach(source, &refs.heads, Reached::default())).await?;
+        let objects = Objects { catalog, store: &self.hub.store, repository: source };
+        repeat(|| async { Ok(objects.mend_for_copy(&reached.files).await?) }).await?;
         Ok((reached.commits(source), Some(reached.files)))
     }
 

@@ -14,8 +14,9 @@ use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, EncryptedToken, TokenId};
 use tessera_catalog::{
-    Error as CatalogError, File, Repository, RepositoryName, Snapshot, check_path,
+    Amended, Error as CatalogError, File, Repository, RepositoryName, Snapshot, check_path,
 };
+use tessera_git::MAX_INLINE_BYTES;
 use tessera_store::{DeclaredFile, FileId, Origin, RepositoryId, Root, WriteOptions};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout_at};
@@ -27,6 +28,8 @@ use crate::{Error, FileInfo, Hub, Object, Result, hold};
 
 /// Larger text is better sent by itself, where it can be retried and need not sit in memory.
 const LARGEST_ADVISED_INLINE_BYTES: u64 = 1 << 20;
+
+const LONGEST_LINK_BYTES: u64 = 4096;
 
 /// Files with these endings are uploaded by themselves however small they are, as users of other
 /// hubs expect.
@@ -60,12 +63,20 @@ impl Announced {
         // The sample may end in the middle of a character.
         let is_text = !self.sample.contains(&0)
             && str::from_utf8(&self.sample).err().is_none_or(|error| error.error_len().is_none());
+        // Git reads no rules behind a pointer.
+        if Amended::can_be_at(&self.path) && !resembles_a_pointer(&self.sample, self.size) {
+            return self.size > MAX_INLINE_BYTES as u64;
+        }
+        // It may be a link that comes back as it was downloaded, and that stays a link only if it is inline.
+        let may_be_a_link = self.size <= LONGEST_LINK_BYTES
+            && current.is_some_and(|it| it.lfs.is_none() && it.size == self.size);
         self.size > 0
             && (self.size > LARGEST_ADVISED_INLINE_BYTES
                 || !is_text
                 || current.is_some_and(|current| current.lfs.is_some())
                 || resembles_a_pointer(&self.sample, self.size)
-                || LFS_EXTENSIONS.split(' ').any(|known| extension == Some(known)))
+                || !may_be_a_link
+                    && LFS_EXTENSIONS.split(' ').any(|known| extension == Some(known)))
     }
 }
 
@@ -75,8 +86,9 @@ pub fn resembles_a_pointer(start: &[u8], size: u64) -> bool {
     const LONGEST_POINTER_BYTES: u64 = 1024;
     const VERSIONS: [&str; 3] =
         ["https://git-lfs.github.com/", "https://hawser.github.com/", "http://git-media.io/"];
-    let version = start.trim_ascii_start().strip_prefix(b"version ").unwrap_or_default();
-    size <= LONGEST_POINTER_BYTES && VERSIONS.iter().any(|it| version.starts_with(it.as_bytes()))
+    let start = String::from_utf8_lossy(&start[..start.len().min(LONGEST_POINTER_BYTES as usize)]);
+    let version = start.trim_start().strip_prefix("version ").unwrap_or_default();
+    size <= LONGEST_POINTER_BYTES && VERSIONS.iter().any(|it| version.starts_with(it))
 }
 
 /// How to send an announced file.

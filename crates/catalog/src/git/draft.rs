@@ -11,15 +11,13 @@ use serde::{Deserialize, Serialize};
 use tessera_metadata::{Key, Record, Transaction};
 use tessera_store::{RepositoryId, Unrooted};
 
-use super::attributes::{self, Amended, Attributes, rules_in};
+use super::amend::{Amender, Amendment};
+use super::attributes::{self, Amended, rules_in};
 use super::folders::{Folders, NewTree, check_git_path};
 use super::pieces::{Cut, Piece};
 use super::recent::{Recent, Tip};
 use super::{GitKind, GitObject, Stored};
 use crate::{Catalog, Commit, CommitId, Edit, Error, File, GitId, Head, Result, Tree};
-
-/// When the user's rules change, they are tried anew on so many files.
-const RECHECKED_FILES: usize = 10_000;
 
 /// Says which commit a proposal became. Its id depends on its parent, so a retry could not work that out.
 #[derive(Serialize, Deserialize)]
@@ -81,25 +79,54 @@ impl Catalog {
         paths: &[&str],
     ) -> Result<()> {
         let folders = Folders::read(self, (repository, Some(base)), paths, &|_| false).await?;
-        if let Some((EntryKind::Blob, id)) = folders.in_root(attributes::NAME)? {
-            self.recent_attributes(repository, id).await?;
+        for (_, kind, id) in folders.entries_named(attributes::NAME) {
+            if !matches!(kind, EntryKind::Tree | EntryKind::Commit) {
+                self.recent_attributes(repository, id).await?;
+            }
         }
         Ok(())
     }
 
-    /// Applies to the tree `base` the `edit` that has made `files`.
+    /// Applies to the tree `base` the `edit` that has made `files`, unless git would then lack something.
     pub(crate) async fn draft_git_trees(
+        &self,
+        base: (RepositoryId, Option<GitId>),
+        change: (&Edit, &Tree<'_>),
+        inline: &Unrooted,
+    ) -> Result<GitDraft> {
+        let (draft, contested) = self.draft_nearest_trees(base, change, inline).await?;
+        let Some(path) = contested else { return Ok(draft) };
+        let reason = match Amended::can_be_at(&path) {
+            true => {
+                "git needs a file of this name, for the rules that make it check out large files"
+            }
+            false => "git has a submodule or a link in its way, which only git can remove",
+        };
+        Err(Error::InvalidPath { path, reason })
+    }
+
+    /// The same for a commit that has been made already. It also returns a path at which git lacks something.
+    pub(super) async fn draft_nearest_trees(
         &self,
         (repository, base): (RepositoryId, Option<GitId>),
         (edit, files): (&Edit, &Tree<'_>),
         inline: &Unrooted,
-    ) -> Result<GitDraft> {
-        // Only a history from before git was served can have a path that git refuses.
-        let changes = edit.changes().filter(|(path, _)| check_git_path(path, false).is_ok());
-        let changes = Vec::from_iter(changes);
-        let paths = Vec::from_iter(changes.iter().map(|it| it.0).chain(edit.emptied()));
+    ) -> Result<(GitDraft, Option<String>)> {
+        // Only a history from before git was served can have a path that git refuses. An earlier release let some
+        // into git's trees, so any path can be removed from those.
+        let is_held = |(path, file): &(&str, Option<File>)| {
+            file.is_none() || check_git_path(path, false).is_ok()
+        };
+        let changes = Vec::from_iter(edit.changes().filter(is_held));
+        let mut paths = Vec::from_iter(changes.iter().map(|it| it.0).chain(edit.emptied()));
         let is_emptied = |prefix: &str| edit.emptied_around(prefix).is_some();
         let mut folders = Folders::read(self, (repository, base), &paths, &is_emptied).await?;
+        let amender = Amender { catalog: self, repository, base, edit, files, inline };
+        let amendments = amender.amendments(&folders, &changes).await?;
+        if !amendments.iter().all(|it| folders.lead_to(&it.path)) {
+            paths.extend(amendments.iter().map(|it| it.path.as_str()));
+            folders = Folders::read(self, (repository, base), &paths, &is_emptied).await?;
+        }
         let (mut writer, mut recent) = (self.git_writer(repository).await?, Vec::new());
         for &(path, file) in &changes {
             // The bytes of an unusual pointer come only from git.
@@ -109,80 +136,22 @@ impl Catalog {
                 writer.put(GitId(file.blob.0), GitObject::File(file)).await?;
             }
         }
-        let entry = folders.in_root(attributes::NAME)?;
-        if let Some((before, mut after)) =
-            self.attributes(repository, entry, (edit, files), inline).await?
-        {
-            let id = GitId::of(GitKind::Blob, &after.bytes);
-            let put = edit.changes().find(|it| it.0 == attributes::NAME).map(|it| it.1);
-            let has_it = put.map_or(entry.map(|it| it.1), |it| Some(GitId(it?.blob.0))) == Some(id);
-            after.has_pieces = !has_it || put.is_none() && before.has_pieces;
-            if !has_it {
-                folders.set(attributes::NAME, (!after.bytes.is_empty()).then_some(id));
-            }
-            if !after.bytes.is_empty() {
-                if !has_it {
-                    let amended =
-                        Amended { whole: File::inline(&after.bytes), source: after.source };
-                    let stored = before.has_pieces.then(|| rules_in(&before.bytes));
-                    let rules = (GitKind::Blob, rules_in(&after.bytes));
-                    writer
-                        .put_after(id, rules, stored, |cut| Stored::Amended(amended, cut))
-                        .await?;
-                }
-                recent.push((GitKind::Blob, id, after));
-            }
+        for amendment in &amendments {
+            let stored = writer.put_attributes(amendment).await?;
+            folders.set(&amendment.path, stored.as_ref().map(|it| it.0));
+            recent.extend(stored.map(|(id, text)| (GitKind::Blob, id, text)));
         }
-        let trees = folders.finish()?;
+        let (trees, contested) = folders.finish()?;
         for NewTree { id, bytes, before } in &trees {
             let stored = before.has_pieces.then(|| before.bytes.clone());
             let record = |cut| Stored::Exact(GitKind::Tree, cut);
             writer.put_after(*id, (GitKind::Tree, bytes.clone()), stored, record).await?;
         }
+        writer.admit_inline().await?;
         let tree = trees.last().expect("the root is always among them").id;
         let trees = trees.into_iter().rev();
         recent.extend(trees.map(|it| (GitKind::Tree, it.id, Recent::tree(it.bytes))));
-        Ok(GitDraft { tree, rest: writer.batch, recent })
-    }
-
-    /// The text of `.gitattributes` before and after an edit. `None` if it must be left as the edit leaves it.
-    async fn attributes(
-        &self,
-        repository: RepositoryId,
-        entry: Option<(EntryKind, GitId)>,
-        (edit, files): (&Edit, &Tree<'_>),
-        inline: &Unrooted,
-    ) -> Result<Option<(Recent, Recent)>> {
-        let before = match entry {
-            Some((EntryKind::Blob, id)) => self.recent_attributes(repository, id).await?,
-            Some(_) => None,
-            None => Some(Recent::default()),
-        };
-        let put = edit.changes().find(|it| it.0 == attributes::NAME).map(|it| it.1);
-        // With a purged file go the rules that were added to it.
-        let is_lost = before.is_none();
-        let Some(before) = before.or(put.map(|_| Recent::default())) else { return Ok(None) };
-        let old = Attributes::parse(&before.bytes);
-        let mut new = old.clone();
-        if let Some(file) = put {
-            let text = match file {
-                Some(file) => self.attributes_in(repository, file, inline).await?,
-                None => Some(Bytes::new()),
-            };
-            let Some(text) = text else { return Ok(None) };
-            new = new.with_own(Attributes::parse(&text));
-        }
-        edit.emptied().for_each(|prefix| new.forget_folder(prefix));
-        edit.changes().for_each(|(path, file)| new.note(path, file.map(|it| it.lfs)));
-        if is_lost || new.own != old.own {
-            for (path, file) in files.files("", "", RECHECKED_FILES).await? {
-                new.note(&path, Some(file.lfs));
-            }
-        }
-        let is_same = put.is_none() && new == old;
-        let bytes = if is_same { before.bytes.clone() } else { new.text().into() };
-        let after = Recent { bytes, has_pieces: false, source: put.unwrap_or(before.source) };
-        Ok(Some((before, after)))
+        Ok((GitDraft { tree, rest: writer.batch, recent }, contested))
     }
 }
 
@@ -264,6 +233,29 @@ fn put_whole(
 
 #[tessera_runtime::boxed]
 impl super::GitWriter<'_> {
+    /// Adds the blob of an amendment, unless it leaves no file. Returns its id and its text.
+    async fn put_attributes(&mut self, amendment: &Amendment) -> Result<Option<(GitId, Recent)>> {
+        let Amendment { before: (entry, before), after, .. } = amendment;
+        let (id, mut after) = (GitId::of(GitKind::Blob, &after.bytes), after.clone());
+        match after.source {
+            None if after.bytes.is_empty() => return Ok(None),
+            source
+                if *entry == Some(id) && source == before.source && after.bytes == before.bytes =>
+            {
+                after.has_pieces = before.has_pieces;
+            }
+            Some(file) if file.blob.0 == id.0 => self.put(id, GitObject::File(file)).await?,
+            source => {
+                let amended = Amended { whole: File::inline(&after.bytes), source };
+                let stored = before.has_pieces.then(|| rules_in(&before.bytes));
+                let rules = (GitKind::Blob, rules_in(&after.bytes));
+                self.put_after(id, rules, stored, |cut| Stored::Amended(amended, cut)).await?;
+                after.has_pieces = true;
+            }
+        }
+        Ok(Some((id, after)))
+    }
+
     /// Adds the next version of an object. It reads nothing, and leaves out the pieces of the bytes `before`.
     async fn put_after(
         &mut self,
@@ -282,7 +274,7 @@ impl super::GitWriter<'_> {
             self.catalog.memory.git.pieces.insert(id, piece.copy());
             self.make_room().await?;
         }
-        self.batch.put(&Stored::key(self.repository, id), &record(cut));
+        self.add(id, &record(cut));
         self.make_room().await
     }
 }

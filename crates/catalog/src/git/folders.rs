@@ -1,12 +1,12 @@
 //! Applies an edit of the catalog's files to git's trees. Entries that it does not name stay as they are, so
-//! links, modes and submodules survive a commit by the API.
+//! links, modes and submodules survive a commit by the API. One that is in the way of a file is reported.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use gix_object::bstr::ByteSlice;
 use gix_object::tree::{EntryKind, EntryRef};
-use gix_object::{TreeRef, WriteTo};
+use gix_object::{TreeRef, TreeRefIter, WriteTo};
 use gix_validate::path::component;
 use tessera_runtime::charge;
 use tessera_store::RepositoryId;
@@ -27,7 +27,9 @@ pub fn check_git_path(path: &str, is_link: bool) -> Result<()> {
     let is_sound = |part: &str| {
         !part.contains('\0') && gix_validate::path::component(part.into(), mode, options).is_ok()
     };
-    if path.split('/').all(is_sound) {
+    // Git splits at backslashes too, on every system, when it looks for the names that NTFS gives `.git`.
+    let mut pieces = path.split(['/', '\\']).filter(|it| !matches!(*it, "" | "." | ".."));
+    if path.split('/').all(is_sound) && (!path.contains('\\') || pieces.all(is_sound)) {
         return Ok(());
     }
     let reason = "git would take a part of it for one of its own files";
@@ -108,11 +110,21 @@ impl<'a> Folders<'a> {
         Ok(Self(folders))
     }
 
-    /// The kind and the id of an entry that the root had.
-    pub(super) fn in_root(&self, name: &str) -> Result<Option<(EntryKind, GitId)>> {
-        let root = parse(&self.0[""].before.bytes)?;
-        let entry = root.entries.iter().find(|it| it.filename == name);
-        Ok(entry.map(|it| (it.mode.kind(), it.oid.into())))
+    /// The entry of this name that each folder had, with that folder's prefix.
+    pub(super) fn entries_named(&self, name: &str) -> Vec<(&'a str, EntryKind, GitId)> {
+        let last = format!("{name}/");
+        let find = |(prefix, folder): (&&'a str, &Folder<'a>)| {
+            let entries = TreeRefIter::from_bytes(&folder.before.bytes, gix_hash::Kind::Sha1);
+            let mut early = entries.map_while(Result::ok).take_while(|it| it.filename <= last);
+            let entry = early.find(|it| it.filename == name)?;
+            Some((*prefix, entry.mode.kind(), entry.oid.into()))
+        };
+        self.0.iter().filter_map(find).collect()
+    }
+
+    /// Whether the folder of this path is among them.
+    pub(super) fn lead_to(&self, path: &str) -> bool {
+        self.0.contains_key(split(path).0)
     }
 
     /// Puts a blob at one of the paths that were read, or removes the file there.
@@ -121,11 +133,13 @@ impl<'a> Folders<'a> {
         self.0.get_mut(prefix).expect("its folder was read").files.insert(name.as_bytes(), blob);
     }
 
-    /// The trees of these folders, each after those that it names. The last is the root.
-    pub(super) fn finish(mut self) -> Result<Vec<NewTree>> {
-        let mut trees = Vec::new();
+    /// The trees of these folders, each after those that it names. The last is the root. Also returns a path
+    /// at which they lack something, because a file and a folder or a submodule would share it.
+    pub(super) fn finish(mut self) -> Result<(Vec<NewTree>, Option<String>)> {
+        let (mut trees, mut contested) = (Vec::new(), None);
         while let Some((prefix, folder)) = self.0.pop_last() {
-            let bytes = folder.encode()?;
+            let (bytes, name) = folder.encode()?;
+            contested = contested.or(name.map(|name| format!("{prefix}{}", name.as_bstr())));
             let id = GitId::of(GitKind::Tree, &bytes);
             if let Some(path) = prefix.strip_suffix('/') {
                 let (outer, name) = split(path);
@@ -136,27 +150,40 @@ impl<'a> Folders<'a> {
                 trees.push(NewTree { id, bytes, before: folder.before });
             }
         }
-        Ok(trees)
+        Ok((trees, contested))
     }
 }
 
 impl Folder<'_> {
-    fn encode(&self) -> Result<Bytes> {
-        let (mut tree, mut programs) = (parse(&self.before.bytes)?, BTreeMap::new());
+    fn encode(&self) -> Result<(Bytes, Option<&[u8]>)> {
+        let (mut tree, mut kinds) = (parse(&self.before.bytes)?, BTreeMap::new());
+        let is_a_folder = |name: &[u8]| matches!(self.subfolders.get(name), Some(Some(_)));
+        let mut put = self.files.iter().filter(|it| it.1.is_some()).map(|it| *it.0);
+        let mut contested = put.find(|name| is_a_folder(name));
         tree.entries.retain(|entry| {
             let name: &[u8] = entry.filename;
             let (file, subfolder) = (self.files.get(name), self.subfolders.get(name));
-            if file.is_some() && entry.mode.is_executable() {
-                programs.insert(name, EntryKind::BlobExecutable);
+            let is_unchanged = file == Some(&Some(entry.oid.into()));
+            if file.is_some() && entry.mode.is_executable() || is_unchanged && entry.mode.is_link()
+            {
+                kinds.insert(name, entry.mode.kind());
+            }
+            if entry.mode.is_commit() {
+                let is_replaced = matches!(file, Some(Some(_))) || is_a_folder(name);
+                contested = contested.or(is_replaced.then_some(name));
+                return !is_replaced;
             }
             let (same, other) =
                 if entry.mode.is_tree() { (subfolder, file) } else { (file, subfolder) };
-            same.is_none() && other.is_none_or(Option::is_none)
+            let is_in_the_way = same.is_none() && matches!(other, Some(Some(_)));
+            if is_in_the_way && !entry.oid.is_empty_tree() {
+                contested = Some(name);
+            }
+            same.is_none() && !is_in_the_way
         });
+        let files = self.files.iter().filter(|it| !is_a_folder(it.0));
         let files =
-            self.files.iter().filter(|it| !matches!(self.subfolders.get(it.0), Some(Some(_))));
-        let files =
-            files.map(|(name, id)| (name, id, *programs.get(name).unwrap_or(&EntryKind::Blob)));
+            files.map(|(name, id)| (name, id, *kinds.get(name).unwrap_or(&EntryKind::Blob)));
         let subfolders = self.subfolders.iter().map(|(name, id)| (name, id, EntryKind::Tree));
         tree.entries.extend(files.chain(subfolders).filter_map(|(name, id, kind)| {
             let oid = gix_hash::oid::from_bytes_unchecked(&id.as_ref()?.0);
@@ -165,6 +192,6 @@ impl Folder<'_> {
         tree.entries.sort();
         let mut bytes = Vec::with_capacity(self.before.bytes.len());
         tree.write_to(&mut bytes).map_err(|_| Error::BrokenHistory)?;
-        Ok(bytes.into())
+        Ok((bytes.into(), contested))
     }
 }

@@ -1,4 +1,4 @@
-//! Git's objects, as one immutable table from a repository and an id to exact bytes.
+//! Git's objects, as one table from a repository and an id to exact bytes.
 //!
 //! A blob that is one of the catalog's files is stored as that [`File`], so its bytes are kept once, and
 //! purges, blocks and quotas apply to them. `tessera-git` fills the table and reads files' bytes.
@@ -6,7 +6,9 @@
 //! | File | Its job |
 //! |---|---|
 //! | `pieces.rs`, `reader.rs` | How long objects are stored, and how many objects are read |
-//! | `draft.rs`, `folders.rs`, `attributes.rs`, `recent.rs` | The objects of a commit by the API |
+//! | `draft.rs`, `folders.rs`, `recent.rs` | The objects of a commit by the API |
+//! | `amend.rs`, `attributes.rs`, `rules.rs` | The rules that make git check out its large files |
+//! | `blobs.rs` | Which record a blob gets |
 //! | `twins.rs` | Those of a commit whose id is not git's |
 //! | `pushed_commits.rs`, `any_order.rs`, `refs.rs` | What a push stores, and refs as git sees and moves them |
 //! | `copy.rs`, `copy_reached.rs`, `check.rs` | The table as a whole |
@@ -14,8 +16,10 @@
 //! Invariant (kept): an object is stored after its pieces, and after every object that it names, a
 //! submodule's commit aside. So a commit that is here has its whole history here.
 
+mod amend;
 mod any_order;
 mod attributes;
+mod blobs;
 mod check;
 mod copy;
 mod copy_reached;
@@ -26,13 +30,14 @@ mod pushed_commits;
 mod reader;
 pub(crate) mod recent;
 mod refs;
+mod rules;
 mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{FormatLevel, Key, Record, Transaction};
+use tessera_metadata::{FormatLevel, Key, MAX_OPERATIONS, Record, Transaction};
 use tessera_store::RepositoryId;
 
 pub use self::attributes::Amended;
@@ -119,34 +124,50 @@ pub struct GitWriter<'a> {
     repository: RepositoryId,
     batch: Transaction,
     known_pieces: BTreeSet<PieceId>,
+    /// Inline files that join the batch once it is known that they would replace no other record.
+    inline: BTreeMap<GitId, File>,
+    /// The other objects in the batch.
+    others: BTreeSet<GitId>,
 }
 
 #[tessera_runtime::boxed]
 impl GitWriter<'_> {
     /// Adds an object. The caller has checked its id, and has added or seen all that it names.
     pub async fn put(&mut self, id: GitId, object: GitObject) -> Result<()> {
+        if let GitObject::File(file @ File { lfs: false, .. }) = object {
+            self.inline.insert(id, file);
+            return self.make_room().await;
+        }
         let (stored, pieces) = Stored::of(object);
         for (key, piece) in self.lacking_pieces(pieces).await? {
             self.batch.put(&key, &piece);
             self.make_room().await?;
         }
-        self.batch.put(&Stored::key(self.repository, id), &stored);
+        self.add(id, &stored);
         self.make_room().await
     }
 
     /// Stores what is left.
     pub async fn flush(&mut self) -> Result<()> {
+        self.admit_inline().await?;
+        self.others.clear();
         self.catalog.flush_if(!self.batch.is_empty(), self.repository, &mut self.batch).await
     }
 
     /// Stores objects of which none names another, after all that have been added. It is faster for many.
     pub async fn put_unrelated(&mut self, objects: Vec<(GitId, GitObject)>) -> Result<()> {
         let (mut records, mut pieces) = (BTreeMap::new(), Vec::new());
+        let mut inline = BTreeMap::new();
         for (id, object) in objects {
+            if let GitObject::File(file @ File { lfs: false, .. }) = object {
+                inline.insert(id, file);
+                continue;
+            }
             let (stored, more) = Stored::of(object);
             records.insert(Stored::key(self.repository, id), stored);
             pieces.extend(more);
         }
+        records.extend(self.lacking_files(inline).await?);
         let pieces = self.lacking_pieces(pieces).await?;
         if records.len() + pieces.len() <= FEW_RECORDS {
             pieces.iter().for_each(|(key, piece)| self.batch.put(key, piece));
@@ -174,8 +195,34 @@ impl GitWriter<'_> {
         Ok(lacking)
     }
 
+    /// The records of those inline files that have none, in the table or in the batch. See `blobs.rs`.
+    async fn lacking_files(
+        &self,
+        files: BTreeMap<GitId, File>,
+    ) -> Result<Vec<(Key<Stored>, Stored)>> {
+        let ids = Vec::from_iter(files.keys().copied().filter(|id| !self.others.contains(id)));
+        let lacking = self.catalog.lacking_git_objects(self.repository, &ids).await?;
+        let record = |id| (Stored::key(self.repository, id), Stored::File(files[&id]));
+        Ok(lacking.into_iter().map(record).collect())
+    }
+
+    async fn admit_inline(&mut self) -> Result<()> {
+        let inline = std::mem::take(&mut self.inline);
+        for (key, stored) in self.lacking_files(inline).await? {
+            self.batch.put(&key, &stored);
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, id: GitId, stored: &Stored) {
+        self.batch.put(&Stored::key(self.repository, id), stored);
+        self.others.insert(id);
+    }
+
     async fn make_room(&mut self) -> Result<()> {
-        if is_half_full(&self.batch) { self.flush().await } else { Ok(()) }
+        let operations = self.batch.operations() + self.inline.len();
+        let is_due = is_half_full(&self.batch) || operations >= MAX_OPERATIONS / 2;
+        if is_due { self.flush().await } else { Ok(()) }
     }
 }
 
@@ -186,7 +233,8 @@ impl Catalog {
     pub async fn git_writer(&self, repository: RepositoryId) -> Result<GitWriter<'_>> {
         self.metadata.require_format(FormatLevel::FIVE).await?;
         let batch = Transaction::new(repository.partition());
-        Ok(GitWriter { catalog: self, repository, batch, known_pieces: BTreeSet::new() })
+        let (known_pieces, inline, others) = Default::default();
+        Ok(GitWriter { catalog: self, repository, batch, known_pieces, inline, others })
     }
 
     /// What the table has for each of these ids.

@@ -22,8 +22,8 @@ use crate::{Catalog, CommitId, Error, File, GitId, Result};
 /// For each of the two caches.
 const CACHE_BYTES: u64 = 32 << 20;
 const TIP_BYTES: usize = 8 << 10;
-/// A longer `.gitattributes` is not read.
-const ATTRIBUTES_BYTES: u64 = 1 << 20;
+/// Git ignores a `.gitattributes` of this length.
+const IGNORED_ATTRIBUTES_BYTES: u64 = 100 << 20;
 
 /// An object's bytes.
 #[derive(Clone, Default)]
@@ -154,7 +154,8 @@ impl Catalog {
         ids.iter().zip(cached).map(tree).collect()
     }
 
-    /// The text of a `.gitattributes` that a tree of the table has. `None` if it cannot be had.
+    /// The text of a `.gitattributes` that a tree of the table has. It is empty if git finds no rules there, as
+    /// in a pointer, and `None` if it cannot be had.
     pub(super) async fn recent_attributes(
         &self,
         repository: RepositoryId,
@@ -164,7 +165,7 @@ impl Catalog {
             return Ok(Some(cached));
         }
         let recent = match self.recent_objects(repository, &[id]).await?.pop().flatten() {
-            Some(GitObject::Exact(..)) => None,
+            Some(GitObject::Exact(..)) => Some(Recent::default()),
             Some(GitObject::File(file)) => {
                 let text = self.attributes_in(repository, file, &Unrooted::default()).await?;
                 text.map(|bytes| Recent { bytes, has_pieces: false, source: Some(file) })
@@ -190,8 +191,8 @@ impl Catalog {
         file: File,
         inline: &Unrooted,
     ) -> Result<Option<Bytes>> {
-        if file.lfs || file.size > ATTRIBUTES_BYTES {
-            return Ok(None);
+        if file.lfs || file.size >= IGNORED_ATTRIBUTES_BYTES {
+            return Ok(Some(Bytes::new()));
         }
         if let Some(cached) = self.memory.git.objects.get(&(repository, GitId(file.blob.0))) {
             return Ok(Some(cached.bytes));

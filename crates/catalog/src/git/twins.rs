@@ -139,7 +139,8 @@ impl Catalog {
         lost.visit_gained(commit.tree, |path, _| edit.delete(path.to_owned())).await?;
         files.visit_gained(before, |path, file| edit.put(path.to_owned(), *file)).await?;
         let base = (repository, parents.first().map(|it| it.tree));
-        let draft = self.draft_git_trees(base, (&edit, &files), &Unrooted::default()).await?;
+        let (draft, _) =
+            self.draft_nearest_trees(base, (&edit, &files), &Unrooted::default()).await?;
         let (mut transaction, key) = (draft.rest.clone(), GitTwin::key(repository, id));
         let parents = Vec::from_iter(parents.iter().map(|it| it.id));
         let twin = draft.put_commit(&mut transaction, repository, (&commit, &parents), id);

@@ -11,6 +11,8 @@ use crate::{Error, Refs, Result};
 
 /// For a commit in all the sets of one request.
 const COMMIT_BYTES: usize = 512;
+/// The depth by which git asks for all history.
+const UNLIMITED: u64 = i32::MAX as u64;
 
 /// The commits that one request has met.
 pub(super) struct History {
@@ -83,11 +85,12 @@ impl History {
         Ok(self.sort_out(&Vec::from_iter(known.map(|it| *it.0))).await?.commits)
     }
 
-    /// What a client that has `common` needs, to have `tips`.
+    /// What a client that has `common` needs, to have `tips`. It may be given the history behind its `open_ends`,
+    /// even if `tips` do not lead there.
     pub(super) async fn extent(
         &mut self,
         request: &Request<'_>,
-        tips: &[GitId],
+        (tips, open_ends): (&[GitId], &[GitId]),
         common: &[GitId],
         refs: &Refs,
     ) -> Result<Extent> {
@@ -95,7 +98,7 @@ impl History {
         held.extend(common);
         let (new, had, news) = if request.deepens() {
             let had = self.reach(&held, &request.shallow).await?;
-            let (all, news) = self.deepen(request, tips, refs).await?;
+            let (all, news) = self.deepen(request, (tips, open_ends), refs).await?;
             (&all - &had, had, news)
         } else {
             let (new, had) = self.difference(tips, &held, &request.shallow).await?;
@@ -105,7 +108,11 @@ impl History {
     }
 
     /// The history of `from`, which stops at `ends`.
-    async fn reach(&mut self, from: &[GitId], ends: &BTreeSet<GitId>) -> Result<BTreeSet<GitId>> {
+    pub(super) async fn reach(
+        &mut self,
+        from: &[GitId],
+        ends: &BTreeSet<GitId>,
+    ) -> Result<BTreeSet<GitId>> {
         Ok(self.difference(from, &[], ends).await?.0)
     }
 
@@ -145,7 +152,7 @@ impl History {
     async fn deepen(
         &mut self,
         request: &Request<'_>,
-        tips: &[GitId],
+        (tips, open_ends): (&[GitId], &[GitId]),
         refs: &Refs,
     ) -> Result<(BTreeSet<GitId>, Vec<String>)> {
         let mut excluded = Vec::new();
@@ -159,33 +166,46 @@ impl History {
             );
         }
         let excluded = self.reach(&excluded, &BTreeSet::new()).await?;
-        let (mut all, mut from, mut limit) = (BTreeSet::new(), tips.to_vec(), request.depth);
-        if request.has("deepen-relative") {
-            all = self.reach(tips, &request.shallow).await?;
-            from = Vec::from_iter(all.intersection(&request.shallow).copied());
-            limit = limit.map(|depth| depth.saturating_add(1));
+        let (mut from, mut limit) = (tips.to_vec(), request.depth);
+        if request.has("deepen-relative") || limit == Some(UNLIMITED) {
+            (from, limit) = (open_ends.to_vec(), limit.map(|depth| depth.saturating_add(1)));
         }
-        let (mut seen, mut news) = (BTreeSet::from_iter(from.iter().copied()), Vec::new());
-        let mut queue = VecDeque::from_iter(from.into_iter().map(|id| (id, 1)));
+        // As in git, a ref that is left out altogether does not end, unless they all are.
+        let mut within = Vec::new();
+        for id in &from {
+            within.extend((!self.is_left_out(*id, request, &excluded).await?).then_some(*id));
+        }
+        let mut seen = BTreeSet::from_iter(if within.is_empty() { from } else { within });
+        let mut queue = VecDeque::from_iter(seen.iter().map(|id| (*id, 1)));
+        let (mut ends, mut news, mut starts) = (request.shallow.clone(), Vec::new(), tips.to_vec());
         while let Some((id, depth)) = queue.pop_front() {
             let (parents, mut is_an_end) = (self.commit(id).await?.parents, false);
-            for parent in &parents {
-                is_an_end = is_an_end
-                    || limit.is_some_and(|limit| depth >= limit)
-                    || excluded.contains(parent)
-                    || request.since.is_some()
-                        && Some(self.commit(*parent).await?.seconds) < request.since;
+            for parent in parents {
+                if limit.is_some_and(|limit| depth >= limit)
+                    || self.is_left_out(parent, request, &excluded).await?
+                {
+                    is_an_end = true;
+                } else if seen.insert(parent) {
+                    queue.push_back((parent, depth + 1));
+                }
             }
-            match (is_an_end, request.shallow.contains(&id)) {
-                (true, false) => news.push(format!("shallow {id}")),
-                (false, true) => news.push(format!("unshallow {id}")),
-                _ => {}
+            if is_an_end && ends.insert(id) {
+                news.push(format!("shallow {id}"));
+            } else if !is_an_end && ends.remove(&id) {
+                news.push(format!("unshallow {id}"));
+                starts.push(id);
             }
-            let parents = parents.into_iter().filter(|it| !is_an_end && seen.insert(*it));
-            queue.extend(parents.map(|parent| (parent, depth + 1)));
         }
-        all.extend(seen);
-        Ok((all, news))
+        Ok((self.reach(&starts, &ends).await?, news))
+    }
+
+    async fn is_left_out(
+        &mut self,
+        id: GitId,
+        request: &Request<'_>,
+        excluded: &BTreeSet<GitId>,
+    ) -> Result<bool> {
+        Ok(excluded.contains(&id) || Some(self.commit(id).await?.seconds) < request.since)
     }
 
     fn parents_first(&self, mut left: BTreeSet<GitId>) -> Vec<GitId> {

@@ -59,7 +59,8 @@ impl Objects<'_> {
         }
         let mut extent = None;
         if request.is_done || request.deepens() {
-            extent = Some(history.extent(request, &wanted.commits, &common, refs).await?);
+            let ends = self.open_ends(&mut history, request, refs, only_reached).await?;
+            extent = Some(history.extent(request, (&wanted.commits, &ends), &common, refs).await?);
         }
         if let Some(extent) = extent.as_ref().filter(|_| request.deepens()) {
             if is_two {
@@ -87,6 +88,27 @@ impl Objects<'_> {
         Ok(Reply { start, pack: Some(Sender::new(*self, history.reader, request, selection)) })
     }
 
+    /// Those of the commits that the client has without their parents which it could ask for by their ids.
+    async fn open_ends(
+        &self,
+        history: &mut History,
+        request: &Request<'_>,
+        refs: &Refs,
+        only_reached: bool,
+    ) -> Result<Vec<GitId>> {
+        let ends =
+            Vec::from_iter(request.shallow.iter().copied().filter(|_| request.depth.is_some()));
+        let mut ends = history.known_commits(&ends).await?;
+        let mut found = self.catalog.commits_of_git(self.repository, &ends).await?.into_iter();
+        ends.retain(|_| found.next().flatten().is_some());
+        if only_reached && !ends.is_empty() {
+            let tips = Vec::from_iter(refs.all.iter().map(|it| it.commit));
+            let reached = history.reach(&tips, &BTreeSet::new()).await?;
+            ends.retain(|id| reached.contains(id));
+        }
+        Ok(ends)
+    }
+
     /// An object may be asked for by its id, as the API allows. A partial clone needs that, and so does a client
     /// whose branch has moved since it was listed.
     async fn require_offered(
@@ -108,7 +130,7 @@ impl Objects<'_> {
         if only_reached && !others.is_empty() {
             let all = Request::of_everything();
             let wanted = history.sort_out(&Vec::from_iter(shown.iter().copied())).await?;
-            let extent = history.extent(&all, &wanted.commits, &[], refs).await?;
+            let extent = history.extent(&all, (&wanted.commits, &[]), &[], refs).await?;
             let reached = Selection::of(history, &all, &extent, &wanted).await?;
             if let Some(id) = others.into_iter().find(|id| !reached.has(**id)) {
                 return Err(Error::NotOffered(*id));

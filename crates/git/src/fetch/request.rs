@@ -46,7 +46,7 @@ impl<'a> Command<'a> {
             body = body.strip_prefix(DELIMITER).unwrap_or(body);
             match next_line(&mut body) {
                 Line::Text(line) => {
-                    lines.push(str::from_utf8(line).map_err(Error::malformed)?.trim_end())
+                    lines.push(str::from_utf8(line).map_err(Error::malformed)?.trim_ascii_end())
                 }
                 Line::Flush => {}
                 Line::Incomplete | Line::Malformed => {

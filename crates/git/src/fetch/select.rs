@@ -12,7 +12,7 @@ use super::request::Request;
 use crate::parse::{differing, parse_tree};
 use crate::{Error, Result};
 
-const ITEM_BYTES: usize = 160;
+const ITEM_BYTES: usize = 200;
 const READ_AT_ONCE: usize = 500;
 /// The place of what has no path: commits, tags, and objects that are asked for by their ids.
 pub(super) const NOWHERE: usize = 0;
@@ -26,6 +26,14 @@ pub(super) struct Item {
     pub(super) place: usize,
     /// What a parent has there.
     pub(super) before: Option<GitId>,
+    /// A commit that has it there.
+    pub(super) commit: Option<GitId>,
+}
+
+impl Item {
+    fn named(id: GitId, place: usize) -> Self {
+        Self { id, place, before: None, commit: None }
+    }
 }
 
 /// The objects of a pack.
@@ -50,7 +58,7 @@ impl Selection {
         let mut selection =
             Self { items: Vec::new(), seen: BTreeSet::new(), places: BTreeMap::new() };
         for &id in extent.new.iter().rev().chain(&wanted.tags).chain(&wanted.blobs) {
-            selection.add(Item { id, place: NOWHERE, before: None });
+            selection.add(Item::named(id, NOWHERE));
         }
         // Parents come first, so whatever one of them has is listed by now, or is with the client.
         for some in extent.new.chunks(READ_AT_ONCE).filter(|_| request.tree_limit != Some(0)) {
@@ -63,7 +71,12 @@ impl Selection {
                     }
                 }
                 roots.push((
-                    Item { id: commit.tree, place: ROOT, before: before.first().copied() },
+                    Item {
+                        id: commit.tree,
+                        place: ROOT,
+                        before: before.first().copied(),
+                        commit: Some(*id),
+                    },
                     0,
                     before,
                 ));
@@ -74,7 +87,7 @@ impl Selection {
             }
         }
         for &id in &wanted.trees {
-            let visit = (Item { id, place: ROOT, before: None }, 0, Vec::new());
+            let visit = (Item::named(id, ROOT), 0, Vec::new());
             selection.walk(&mut history.reader, request, visit).await?;
         }
         Ok(selection)
@@ -85,7 +98,7 @@ impl Selection {
     }
 
     pub(super) fn add_tags(&mut self, tags: &[GitId]) {
-        tags.iter().for_each(|&id| _ = self.add(Item { id, place: NOWHERE, before: None }));
+        tags.iter().for_each(|&id| _ = self.add(Item::named(id, NOWHERE)));
     }
 
     /// The path that has this number.
@@ -169,7 +182,7 @@ impl Selection {
                 .places
                 .entry((folder.place, entry.filename.to_vec(), is_tree))
                 .or_insert(next);
-            let item = Item { id, place, before: before.first().copied() };
+            let item = Item { id, place, before: before.first().copied(), ..*folder };
             added_bytes += ITEM_BYTES + entry.filename.len();
             if is_tree { trees.push((item, depth + 1, before)) } else { blobs.push(item) }
         }

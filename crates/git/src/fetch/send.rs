@@ -165,7 +165,10 @@ impl Sender {
                     return Err(Error::Withheld(item.id));
                 }
                 (None, (item, true)) => {
-                    return Err(Error::WithheldAt(self.selection.path(item.place)));
+                    let path = self.selection.path(item.place);
+                    let found = objects.read_mended(item.id, item.commit, &path).await?;
+                    let (kind, bytes) = found.ok_or(Error::WithheldAt(path))?;
+                    window.push((item, true, kind, bytes));
                 }
             }
         }

@@ -6,11 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use gix_object::TreeRef;
 use gix_object::bstr::ByteSlice;
-use tessera_catalog::{Amended, Edit, File, GitId, GitKind, GitObject, check_git_path, check_path};
+use tessera_catalog::{
+    Amended, BlobId, Edit, File, GitId, GitKind, GitObject, check_git_path, check_path,
+};
 use tessera_runtime::charge;
 
 use super::Push;
-use crate::parse::{differing, file_of, parse_tree};
+use crate::parse::{differing, parse_tree};
 use crate::{Error, Objects, Result};
 
 /// The largest file that a commit may carry inline, by git or by the API.
@@ -112,9 +114,8 @@ impl Push<'_> {
             if is_tree { edit.delete_folder(&path) } else { edit.delete(path) }
         }
         let unsent = blobs.iter().map(|it| it.1).filter(|id| !self.pack.has(*id, GitKind::Blob));
-        self.reader
-            .prepare(&Vec::from_iter(unsent.filter(|id| !self.blobs.contains_key(id))))
-            .await?;
+        let unsent = Vec::from_iter(unsent.filter(|id| !self.blobs.contains_key(id)));
+        self.find_pointers(&unsent).await?;
         for (path, id) in blobs {
             let file = self.check_blob(&path, id).await?;
             edit.put(path, file);
@@ -122,11 +123,26 @@ impl Push<'_> {
         Ok(steps)
     }
 
-    async fn check_blob(&mut self, path: &str, id: GitId) -> Result<File> {
-        if let Some(file) = self.blobs.get(&id) {
-            return Ok(*file);
+    /// Reads the stored blobs that may be pointers, though their records call them inline files.
+    async fn find_pointers(&mut self, ids: &[GitId]) -> Result<()> {
+        self.reader.prepare(ids).await?;
+        let mut short = Vec::new();
+        for id in ids.iter().filter(|id| self.examined.insert(**id)) {
+            if let Some(GitObject::File(file @ File { lfs: false, .. })) =
+                self.reader.get(*id).await?
+            {
+                short.extend(File::POINTER_BYTES.contains(&file.size).then_some(file));
+            }
         }
-        if path == ".gitattributes"
+        let found = self.objects.misjudged(&short).await?.into_iter();
+        let pointers = Vec::from_iter(found.filter(|it| File::pointed_to_by(&it.1).is_some()));
+        charge(pointers.iter().map(|it| it.1.len()).sum()).await;
+        self.misjudged.extend(pointers);
+        Ok(())
+    }
+
+    async fn check_blob(&mut self, path: &str, id: GitId) -> Result<File> {
+        if Amended::can_be_at(path)
             && let Some(GitObject::Amended(Amended { source: Some(file), .. }, _)) =
                 self.reader.get(id).await?
         {
@@ -137,18 +153,26 @@ impl Push<'_> {
                 false => Ok(file),
             };
         }
-        if !self.pack.has(id, GitKind::Blob)
+        if let Some(file) = self.blobs.get(&id) {
+            return Ok(*file);
+        }
+        let pointer = self.misjudged.get(&id).cloned();
+        if pointer.is_none()
+            && !self.pack.has(id, GitKind::Blob)
             && let Some(GitObject::File(file)) = self.reader.get(id).await?
         {
             return Ok(file);
         }
-        let content = self.bytes(id, GitKind::Blob).await?;
+        let content = match pointer {
+            Some(pointer) => pointer,
+            None => self.bytes(id, GitKind::Blob).await?,
+        };
         if content.len() > MAX_INLINE_BYTES {
             let advice = "track it with Git LFS, and rewrite the commits that have it with `git lfs migrate import`";
             return Err(Error::Declined(format!("{path:?} has over 10 MiB: {advice}")));
         }
         tokio::task::coop::consume_budget().await;
-        let file = file_of(id, &content);
+        let file = File::of_blob(BlobId(id.0), &content);
         self.pointers
             .extend(file.has_unusual_pointer().then_some((file.blob, content.len() as u64)));
         self.blobs.insert(id, file);

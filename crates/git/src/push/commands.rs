@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use gix_object::bstr::ByteSlice;
+use gix_packetline::blocking_io::encode::text_to_write;
 use tessera_catalog::GitId;
 
 use crate::wire::{DATA_BAND, FLUSH, Line, NO_ID, in_data_band, next_line, put_line};
@@ -13,7 +15,7 @@ const LONGEST_REASON: usize = 1000;
 /// What a push asks of one ref.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Update {
-    /// Its full name.
+    /// Its full name. If that is not UTF-8 it is escaped, and no ref can have a backslash.
     pub name: String,
     /// Where the client has seen it, unless it is new.
     pub old: Option<GitId>,
@@ -30,6 +32,8 @@ pub struct Commands {
     pub has_bands: bool,
     /// Whether all refs are to move or none.
     pub is_atomic: bool,
+    /// The names of the updates as they came, by which the client knows them in the report.
+    sent_names: Vec<Vec<u8>>,
     /// How many bytes of the body have been read.
     parsed: usize,
 }
@@ -42,9 +46,7 @@ impl Commands {
         loop {
             let mut rest = &start[self.parsed..];
             match next_line(&mut rest) {
-                Line::Text(line) => {
-                    self.add(&String::from_utf8_lossy(line)).ok_or_else(malformed)?
-                }
+                Line::Text(line) => self.add(line).ok_or_else(malformed)?,
                 Line::Flush => return Ok(Some(start.len() - rest.len())),
                 Line::Malformed => return Err(malformed()),
                 Line::Incomplete => return Ok(None),
@@ -54,16 +56,20 @@ impl Commands {
     }
 
     /// Lines that are not commands say that the clone is shallow, or are parts of a signature.
-    fn add(&mut self, line: &str) -> Option<()> {
-        let (line, capabilities) = line.split_once('\0').unwrap_or((line, ""));
-        self.has_bands |= capabilities.contains("side-band");
-        self.is_atomic |= capabilities.split_whitespace().any(|it| it == "atomic");
-        let is_id = |word: &str| word.len() >= 40 && word.bytes().all(|it| it.is_ascii_hexdigit());
-        let id = |word: &str| if word == NO_ID { Some(None) } else { word.parse().ok().map(Some) };
-        if let [old, new, name] = line.trim_end().splitn(3, ' ').collect::<Vec<_>>()[..]
+    fn add(&mut self, line: &[u8]) -> Option<()> {
+        let (line, capabilities) = line.split_once_str("\0").unwrap_or((line, b""));
+        self.has_bands |= capabilities.contains_str("side-band");
+        self.is_atomic |= capabilities.fields().any(|it| it == b"atomic");
+        let is_id = |word: &[u8]| word.len() >= 40 && word.iter().all(u8::is_ascii_hexdigit);
+        let id = |word: &[u8]| match word.to_str().ok()? {
+            NO_ID => Some(None),
+            word => word.parse().ok().map(Some),
+        };
+        if let [old, new, name] = words_of(line)[..]
             && is_id(old)
         {
-            self.updates.push(Update { name: name.to_owned(), old: id(old)?, new: id(new)? });
+            self.updates.push(Update { name: text_of(name), old: id(old)?, new: id(new)? });
+            self.sent_names.push(name[..name.len().min(LONGEST_NAME)].to_vec());
         }
         Some(())
     }
@@ -72,13 +78,14 @@ impl Commands {
     pub fn report(&self, refusals: &[Option<String>]) -> Vec<u8> {
         let mut report = Vec::new();
         put_line(&mut report, "unpack ok");
-        for (Update { name, .. }, refusal) in self.updates.iter().zip(refusals) {
-            let reason = refusal.as_ref().map(|it| it.replace(char::is_control, " "));
-            let line = match reason {
-                Some(reason) => format!("ng {name:.LONGEST_NAME$} {reason:.LONGEST_REASON$}"),
-                None => format!("ok {name:.LONGEST_NAME$}"),
+        for (name, refusal) in self.sent_names.iter().zip(refusals) {
+            let line = match refusal.as_ref().map(|it| it.replace(char::is_control, " ")) {
+                Some(why) => {
+                    [b"ng ", &name[..], format!(" {why:.LONGEST_REASON$}").as_bytes()].concat()
+                }
+                None => [b"ok ", &name[..]].concat(),
             };
-            put_line(&mut report, &line);
+            text_to_write(&line, &mut report).expect("the line is short");
         }
         report.extend(FLUSH);
         if self.has_bands { [&in_data_band(&report), FLUSH].concat() } else { report }
@@ -96,9 +103,9 @@ impl Commands {
         }
         let (mut made, mut refused) = (BTreeSet::new(), BTreeSet::new());
         while let Line::Text(line) = next_line(&mut reply) {
-            match String::from_utf8_lossy(line).trim_end().split(' ').collect::<Vec<_>>()[..] {
-                ["ok", name] => made.insert(name.to_owned()),
-                ["ng", name, ..] => refused.insert(name.to_owned()),
+            match words_of(line)[..] {
+                [b"ok", name] => made.insert(text_of(name)),
+                [b"ng", name, ..] => refused.insert(text_of(name)),
                 _ => continue,
             };
         }
@@ -106,4 +113,13 @@ impl Commands {
             self.updates.iter().all(|it| made.contains(&it.name) || refused.contains(&it.name));
         is_whole.then(|| self.updates.iter().filter(|it| made.contains(&it.name)).collect())
     }
+}
+
+/// The first two, and the rest. A name may end in any of Unicode's other spaces.
+fn words_of(line: &[u8]) -> Vec<&[u8]> {
+    line.trim_ascii_end().splitn_str(3, " ").collect()
+}
+
+fn text_of(name: &[u8]) -> String {
+    name.to_str().map_or_else(|_| name.escape_ascii().to_string(), str::to_owned)
 }

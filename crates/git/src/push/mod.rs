@@ -96,6 +96,10 @@ pub struct Push<'a> {
     files: Vec<(String, File)>,
     /// The lengths of the unusual pointers among them.
     pointers: BTreeMap<BlobId, u64>,
+    /// The blobs that it names and does not send.
+    examined: BTreeSet<GitId>,
+    /// The pointers among those whose records call them inline files.
+    misjudged: BTreeMap<GitId, Bytes>,
     changes: usize,
     text_bytes: usize,
 }
@@ -116,6 +120,8 @@ impl<'a> Push<'a> {
             blobs: BTreeMap::new(),
             files: Vec::new(),
             pointers: BTreeMap::new(),
+            examined: BTreeSet::new(),
+            misjudged: BTreeMap::new(),
             changes: 0,
             text_bytes: 0,
         };

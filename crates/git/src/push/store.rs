@@ -19,9 +19,10 @@ const OBJECT_BYTES: usize = 256;
 impl Push<'_> {
     /// Stores all but the refs. Safe to repeat.
     pub async fn store(&mut self) -> Result<()> {
-        let Self { objects, pack, files, new, blobs, commits, pointers, .. } = self;
+        let Self { objects, pack, files, new, blobs, commits, pointers, misjudged, .. } = self;
         let Objects { catalog, repository, .. } = *objects;
         let of_git = async {
+            objects.mend(Vec::from_iter(misjudged.clone())).await?;
             store_inline_files(*objects, pack, files).await?;
             store_objects(*objects, pack, new, blobs).await
         };

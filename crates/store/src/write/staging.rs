@@ -35,9 +35,14 @@ struct Place {
 }
 
 impl Store {
+    /// An empty charge against `upload_disk` for this repository, and the folder for the file that it is for.
+    pub fn upload_disk(&self, repository: RepositoryId) -> (Charge, &std::path::Path) {
+        (self.0.memory.open_disk(self.payer(repository)), &self.0.settings.spool_directory)
+    }
+
     /// An empty staging area for files of this repository.
     pub fn shelf(&self, repository: RepositoryId) -> StagedFiles {
-        let disk = self.0.memory.open_disk(self.payer(repository));
+        let (disk, _) = self.upload_disk(repository);
         StagedFiles { store: self.clone(), file: None, places: BTreeMap::new(), end: 0, disk }
     }
 }

@@ -1,21 +1,20 @@
 //! Packs that the `git` program has made go into the table, and `git` judges what comes out.
 
 use std::collections::BTreeSet;
-use std::io::Write;
-use std::path::Path;
-use std::process::{Command, Stdio};
 
 use bytes::Bytes;
 use tempfile::TempDir;
 use tessera_catalog::{
-    Catalog, Change, CommitId, File, Flaw, GitId, GitKind, GitObject, Proposal, RefName,
-    Repository, lfs_pointer,
+    Catalog, Change, CommitId, File, Flaw, GitId, GitKind, GitObject, RefName, Repository,
+    lfs_pointer,
 };
 use tessera_chunking::Sha256;
 use tessera_git::wire::{PackReply, Protocol};
 use tessera_git::{Differences, Error, Fetch, Objects, Pack, Spool};
 use tessera_metadata::{Metadata, Transaction};
 use tessera_store::{Settings, Store};
+
+use crate::{proposal, run};
 
 const STRICT: Differences = Differences::Refuse(usize::MAX);
 const HISTORY: &str = r#"
@@ -33,33 +32,6 @@ git merge -q --no-ff side -m Merge
 signed=$(git cat-file commit HEAD | sed '/^committer/a gpgsig -----BEGIN PGP SIGNATURE-----\n \n c2lnbmVk\n -----END PGP SIGNATURE-----' | git hash-object -wt commit --stdin)
 git reset -q $signed; git tag -am One v1 side; git tag -am Two v2; git -c advice.nestedTag=false tag -am Nested v3 v2
 "#;
-
-fn run(directory: &Path, script: &str, input: &[u8]) -> Vec<u8> {
-    let mut command = Command::new("sh");
-    command.args(["-ec", script]).current_dir(directory).env("HOME", directory);
-    for who in ["AUTHOR", "COMMITTER"] {
-        command.env(format!("GIT_{who}_NAME"), "Ada").env(format!("GIT_{who}_EMAIL"), "a@b.c");
-    }
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    child.stdin.take().unwrap().write_all(input).unwrap();
-    let output = child.wait_with_output().unwrap();
-    assert!(output.status.success(), "{script}");
-    output.stdout
-}
-
-fn proposal(id: CommitId, changes: Vec<Change>) -> Proposal {
-    Proposal {
-        id,
-        branch: "main".into(),
-        parent: None,
-        rebase: None,
-        title: "First".into(),
-        message: String::new(),
-        author: "ada".into(),
-        changes,
-        inline: Default::default(),
-    }
-}
 
 struct World {
     source: TempDir,
@@ -274,4 +246,25 @@ async fn a_long_history_is_planned_as_packs_that_each_follow_the_last() {
     // The catalog began with a commit of its own.
     assert_eq!((older.wants.len(), newer.wants.len()), (500, 101));
     assert_eq!((&older.haves[..], &newer.haves[..]), (&[][..], &[commits[498].into()][..]));
+}
+
+#[tokio::test]
+async fn a_tree_that_has_a_name_twice_keeps_both_blobs() {
+    let world = World::new().await;
+    world.list_first_commit("").await;
+    let blobs =
+        world.lines("for it in first second; do printf $it | git hash-object -w --stdin; done");
+    let blobs = Vec::from_iter(blobs.iter().map(|it| it.parse::<GitId>().unwrap()));
+    let entries = blobs.iter().flat_map(|id| [b"100644 zz\0", &id.0[..]].concat());
+    let script =
+        "tree=$({ git cat-file tree side~; cat; } | git hash-object -wt tree --literally --stdin)
+        git branch twice $(git commit-tree -p side~ -m Twice $tree)";
+    run(world.source.path(), script, &Vec::from_iter(entries));
+    let listed = world.objects().import_inline("second".into()).await.unwrap();
+    let twice = proposal(world.id("twice").into(), vec![Change::Put("zz".into(), listed)]);
+    world.catalog.commit(&world.repository, &twice).await.unwrap();
+    world.import(Protocol::Two, &["twice"], &[]).await.unwrap();
+    for (id, text) in blobs.into_iter().zip(["first", "second"]) {
+        assert_eq!(world.objects().read(id).await.unwrap().unwrap().1, text);
+    }
 }
