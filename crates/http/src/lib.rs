@@ -12,6 +12,6 @@ pub use conditions::{has_version, passes_if_match, resumes_another_file};
 pub use download::download_body;
 pub use error::Error;
 pub use limits::{
-    BATCHES_PER_THREAD, Limits, REPLY_PIECE_BYTES, json_reply, meter_for, try_charge,
+    BATCHES_PER_THREAD, Limits, REPLY_PIECE_BYTES, json_reply, meter_for, paced_body, try_charge,
 };
 pub use range::{Extent, RequestedRange, content_range};

@@ -4,7 +4,7 @@
 //! node's budget, from its first byte until its reply has been sent. Bodies are charged in `body.rs`,
 //! and listings wherever they are gathered. `journal/request-budget.md` gives the reasons.
 
-use std::future::poll_fn;
+use std::future::{poll_fn, ready};
 use std::io;
 use std::pin::pin;
 use std::task::{Context, Poll};
@@ -16,7 +16,7 @@ use axum::http::Extensions;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::{FutureExt, pending, poll, stream};
+use futures::{FutureExt, Stream, StreamExt, pending, poll, stream};
 use serde::Serialize;
 use tessera_runtime::{
     Budget, Meter, Pool, Share, SharedHolder, background_threads, charge, in_place,
@@ -183,8 +183,7 @@ impl Pace {
     }
 }
 
-/// Keeps a long reply charged until it has been sent. A task of its own hands it to the connection
-/// in copied pieces, so that it can be freed while a client that does not read is still connected.
+/// Keeps a long reply charged until it has been sent.
 async fn keep_charged(meter: Meter, response: Response) -> Result<Response> {
     let length = response.body().size_hint().exact();
     let Some(length) = length.filter(|length| *length > Meter::FREE_BYTES) else {
@@ -194,20 +193,31 @@ async fn keep_charged(meter: Meter, response: Response) -> Result<Response> {
     meter.shrink_to(length).await;
     let (mut head, body) = response.into_parts();
     let whole = to_bytes(body, usize::MAX).await.expect("a reply of known length is in memory");
-    let (sender, mut receiver) = mpsc::channel(1);
-    tokio::spawn(async move {
-        let mut pace = Pace::default();
-        for piece in whole.chunks(REPLY_PIECE_BYTES) {
-            let Some(Ok(room)) = pace.wait(|| meter.is_wanted_back(), sender.reserve()).await
-            else {
-                return;
-            };
-            room.send(Ok::<_, io::Error>(Bytes::copy_from_slice(piece)));
-            pace.bytes += piece.len();
-        }
-    });
-    // With this header, a reply that ends early breaks the connection and never looks whole.
     head.headers.insert(CONTENT_LENGTH, length.into());
-    let pieces = stream::poll_fn(move |context| receiver.poll_recv(context));
-    Ok(Response::from_parts(head, Body::from_stream(pieces)))
+    Ok(Response::from_parts(head, paced_body(meter, stream::iter([Ok(whole)]))))
+}
+
+/// A reply whose `parts` are charged to `meter`. A task of its own hands them to the connection in copied pieces,
+/// so that they can be freed while a client that does not read is still connected. That reply never looks whole.
+pub fn paced_body(
+    meter: Meter,
+    parts: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+) -> Body {
+    let (sender, mut receiver) = mpsc::channel(1);
+    let sending = tokio::spawn(async move {
+        let (mut parts, mut pace) = (pin!(parts.take_until(sender.closed())), Pace::default());
+        while let Some(part) = parts.next().await {
+            for piece in part?.chunks(REPLY_PIECE_BYTES) {
+                let room = pace.wait(|| meter.is_wanted_back(), sender.reserve()).await;
+                let room = room.and_then(Result::ok).ok_or(io::ErrorKind::TimedOut)?;
+                room.send(Ok(Bytes::copy_from_slice(piece)));
+                pace.bytes += piece.len();
+            }
+        }
+        io::Result::Ok(())
+    });
+    let failure = stream::once(sending).filter_map(|outcome| {
+        ready(outcome.unwrap_or_else(|panic| Err(io::Error::other(panic))).err().map(Err))
+    });
+    Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)).chain(failure))
 }

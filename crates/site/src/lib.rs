@@ -39,7 +39,10 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
-use tessera_gateway::{Error, FallbackServer, PushStart, refuse_advertisement, refuse_request};
+use tessera_gateway::{
+    Error, FallbackServer, FetchBody, PushStart, refuse_advertisement, refuse_passed_fetch,
+    refuse_request,
+};
 use tessera_http::Incoming;
 use tessera_hub::{Caller, Error as HubError, Hub, Repository, RepositoryName, hold};
 use tessera_hub_takeover::ProxyRules;
@@ -257,7 +260,12 @@ impl Visit {
                 Ok(push) => refuse_request(refusal, push.commands.has_bands),
                 Err(_) => Err(refusal),
             },
-            Action::Fetch if !self.head.method.is_safe() => refuse_request(refusal, false),
+            Action::Fetch if self.head.method.is_safe() => Err(refusal),
+            Action::Fetch if refusal.status() == StatusCode::GONE => {
+                let body = FetchBody::read(&self.head.headers, &mut body).await?;
+                refuse_passed_fetch(refusal, body.sent)
+            }
+            Action::Fetch => refuse_request(refusal, false),
             _ => Err(refusal),
         }
     }

@@ -2,14 +2,14 @@
 //!
 //! Invariant (fresh): the hub is asked first. Its reply is sent only if the repository is unsealed after
 //! that, and has no blocked file. A reply of unknown length may be made as it goes, so it ends only after
-//! one more look.
+//! one more look. A fetch of git's that a switch overtakes is answered all the same.
 
 use axum::http::header::CONTENT_LENGTH;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tessera_gateway::{Error, refuse_request};
+use tessera_gateway::{Error, refuse_passed_fetch};
 use tessera_http::Incoming;
 use tessera_hub::{Repository, hold};
 use tessera_hub_takeover::Content;
@@ -31,20 +31,26 @@ impl Visit {
             (start, self.ids, self.is_older_fetch) =
                 ids::in_fetch(&self.head.headers, &mut body).await?;
         }
-        let request = self.onward(of.as_slice(), start, body).await?;
+        let request = self.onward(of.as_slice(), start.clone(), body).await?;
         let mut reply = self.send(request).await?;
         fault::gate("passed-after-read").await;
         match self.check(of.as_ref(), reply.status, &reply.headers).await {
             Err(refusal) if self.route.is_git() && !self.head.method.is_safe() => {
-                return refuse_request(refusal, false);
+                return refuse_passed_fetch(refusal, start);
             }
             checked => checked?,
         }
         reply = self.tie_urls(of.as_ref(), reply).await?;
         if let Some(of) = of.filter(|_| !reply.headers.contains_key(CONTENT_LENGTH)) {
-            let passing = self.site.passing.clone();
+            let (passing, hub) = (self.site.passing.clone(), self.site.hub.clone());
+            // A pack has what its client has named by ids, which a switch does not change.
+            let is_by_ids = !start.is_empty() && !self.ids.is_empty();
             let last_look = async move {
-                let counts = passing.still_counts(&of).await.map_err(LegacyError::unknown)?;
+                let mut counts = passing.still_counts(&of).await.map_err(LegacyError::unknown)?;
+                if !counts && is_by_ids {
+                    let now = hub.catalog().lookup(&of.name).await.map_err(LegacyError::unknown)?;
+                    counts = now.is_some_and(|it| it.id == of.id && it.authority.is_switched());
+                }
                 counts.then(Bytes::new).ok_or(LegacyError::unknown("the repository has moved"))
             };
             reply.body = reply.body.chain(stream::once(last_look)).boxed();

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tessera_git::wire::in_error_band;
 use tessera_git::{Command, Refs, Reply, Sender, Service, Spool};
-use tessera_http::{Incoming, try_charge};
+use tessera_http::{Incoming, paced_body, try_charge};
 use tessera_hub::{
     Access, Caller, Error as HubError, Kind, Repository, RepositoryName, git_access, git_words,
     hold,
@@ -25,7 +25,7 @@ use tessera_hub::{
 use tessera_runtime::Meter;
 
 use self::bodies::{FetchBody, PushStart};
-use self::refusals::{refuse_advertisement, refuse_request};
+use self::refusals::{Overtaken, refuse_advertisement, refuse_request};
 use crate::csrf::refuse_forgery;
 use crate::error::{Error, Result};
 use crate::fallback::Elsewhere;
@@ -98,6 +98,12 @@ pub(crate) async fn answer(gateway: &Shared, route: Route, request: Request) -> 
         return serve(gateway, &route, head, body).await;
     }
     let passed = elsewhere.pass(Request::from_parts(head.clone(), body)).await;
+    if let Some(Overtaken(body)) =
+        passed.as_ref().ok().and_then(|it| it.extensions().get()).cloned()
+        && is_ours_to_show(gateway, &route, &head).await?
+    {
+        return serve(gateway, &route, head, body.into()).await;
+    }
     let status = passed.as_ref().map_or_else(Error::status, Response::status);
     // It may have switched meanwhile, or this may be an old name of one that has.
     if route.is_advertisement
@@ -156,14 +162,15 @@ async fn serve(gateway: &Shared, route: &Route, mut head: Parts, body: Body) -> 
         Ok(route.reply(match (route.is_advertisement, route.service) {
             (true, Service::Fetch) if is_version_two => Refs::capabilities().into(),
             (true, service) => {
-                gateway.hub.git_refs(&repository).await?.advertisement(service).into()
+                let start = gateway.hub.git_refs(&repository).await?.advertisement(service);
+                body_of(Reply { start, pack: None }).await?
             }
             (false, Service::Push) => push(gateway, &caller, &repository, &mut body).await?.into(),
             (false, Service::Fetch) => {
                 let text = FetchBody::read(&head.headers, &mut body).await?.text;
                 try_charge(8 * text.len()).await?;
                 let command = Command::parse(&text).map_err(HubError::from)?;
-                body_of(gateway.hub.git_fetch(&caller, &repository, &command).await?)
+                body_of(gateway.hub.git_fetch(&caller, &repository, &command).await?).await?
             }
         }))
     });
@@ -175,11 +182,16 @@ async fn serve(gateway: &Shared, route: &Route, mut head: Parts, body: Body) -> 
     }
 }
 
-/// The pack stays within its request's limits while it is sent.
-fn body_of(Reply { start, pack }: Reply) -> Body {
+/// A reply stays within its request's limits while it is sent.
+async fn body_of(Reply { start, pack }: Reply) -> Result<Body> {
+    if pack.is_none() && start.len() as u64 <= Meter::FREE_BYTES {
+        return Ok(start.into());
+    }
+    try_charge(start.len()).await?;
     let meter = Meter::current().expect("every request without a route is metered");
+    let of_the_pack = meter.clone();
     let next = move |pack: Option<Sender>| {
-        let meter = meter.clone();
+        let meter = of_the_pack.clone();
         async move {
             let mut pack = pack?;
             let words = match meter.run(pack.next()).await {
@@ -192,7 +204,7 @@ fn body_of(Reply { start, pack }: Reply) -> Body {
             Some((last.ok_or_else(|| io::Error::other(words)), None))
         }
     };
-    Body::from_stream(stream::iter([Ok(Bytes::from(start))]).chain(stream::unfold(pack, next)))
+    Ok(paced_body(meter, stream::iter([Ok(Bytes::from(start))]).chain(stream::unfold(pack, next))))
 }
 
 async fn push(
@@ -207,23 +219,22 @@ async fn push(
     }
     // For the report, which must not be refused once refs have moved.
     try_charge(commands.updates.len() * 2048).await?;
-    let (mut pack, mut piece) = (Spool::default(), Some(start.slice(length..)));
-    let (mut refusal, mut is_charged) = (None, false);
+    let mut pack = Ok(Spool::of_push(gateway.hub.store(), to.id));
+    let (mut piece, mut is_charged) = (Some(start.slice(length..)), false);
     // A client that is still sending would not see its refusal, so a little too much is read to the end.
     while let Some(bytes) = piece.filter(|_| body.received_bytes < 2 * MAX_PACK_BYTES) {
         if body.received_bytes > MAX_PACK_BYTES {
-            refusal =
-                Some(git_words(tessera_git::Error::TooMuch("2 GiB apart from its large files")));
+            pack = Err(tessera_git::Error::TooMuch("2 GiB apart from its large files"));
         }
         if body.received_bytes > Meter::FREE_BYTES && !std::mem::replace(&mut is_charged, true) {
             try_charge(SPOOL_BYTES).await?;
         }
-        refusal = refusal.or_else(|| pack.write(&bytes).err().map(git_words));
+        pack = pack.and_then(|mut pack| pack.write(&bytes).map(|()| pack));
         piece = body.next_to_keep().await?;
     }
-    let refusals = match refusal {
-        None => gateway.hub.git_push(caller, to, &commands, pack).await.map_err(git_words),
-        Some(refusal) => Err(refusal),
+    let refusals = match pack {
+        Ok(pack) => gateway.hub.git_push(caller, to, &commands, pack).await.map_err(git_words),
+        Err(refusal) => Err(git_words(refusal)),
     };
     let for_all = |words: String| vec![Some(words); commands.updates.len()];
     Ok(commands.report(&refusals.unwrap_or_else(for_all)))

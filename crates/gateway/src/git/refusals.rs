@@ -3,6 +3,7 @@
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use tessera_git::Service;
 use tessera_git::wire::{in_error_band, put_line};
 
@@ -29,4 +30,17 @@ pub fn refuse_request(refusal: Error, has_bands: bool) -> Result<Response> {
         false => put_line(&mut line, &format!("ERR {}", refusal.message())),
     }
     Ok(([(CONTENT_TYPE, format!("application/x-{}-result", service.name()))], line).into_response())
+}
+
+/// The body of a fetch that was passed on, and whose repository has switched since.
+#[derive(Clone)]
+pub(super) struct Overtaken(pub(super) Bytes);
+
+/// Refuses a fetch that was passed on with this `body`. If that is for a switch, the gateway serves it after all,
+/// since git would not try again.
+pub fn refuse_passed_fetch(refusal: Error, body: Bytes) -> Result<Response> {
+    let overtaken = (refusal.status() == StatusCode::GONE).then_some(Overtaken(body));
+    let mut response = refuse_request(refusal, false)?;
+    overtaken.map(|it| response.extensions_mut().insert(it));
+    Ok(response)
 }

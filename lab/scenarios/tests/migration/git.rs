@@ -230,6 +230,21 @@ async fn refs_that_were_fetched_before_the_switch_are_not_sent_after_it() -> Res
 }
 
 #[tokio::test]
+async fn a_fetch_that_the_switch_overtakes_is_served_all_the_same() -> Result<()> {
+    let (world, _liar) = world_with_git(Setup::default()).await?;
+    let head = write_note(&world.model(ID), "last").await?;
+    let url = format!("{}/{ID}.git/git-upload-pack", world.gateway.url);
+    let request = reqwest::Client::new().post(url).bearer_auth(ADA);
+    let request = request.header("content-type", "application/x-git-upload-pack-request");
+    let fetch = request.body(format!("0032want {head}\n00000009done\n")).send();
+    let gate = world.gateway.gates.close("passed-after-read")?;
+    let (reply, ()) = lab_scenarios::overtake(gate, fetch, switch_with_the_word(&world)).await?;
+    let reply = reply?.bytes().await?;
+    ensure!(reply.starts_with(b"0008NAK\nPACK"), "{}", reply.escape_ascii());
+    Ok(())
+}
+
+#[tokio::test]
 async fn git_gives_away_no_blocked_file_of_any_commit() -> Result<()> {
     let (world, _liar) = world_with_git(Setup::default()).await?;
     let (direct, operator) = (world.direct(ID), &world.gateway.operator);

@@ -153,6 +153,61 @@ async fn shallow_and_partial_clones_get_only_what_they_ask_for() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_shallow_clone_is_deepened_as_gits_own_server_does_it() -> Result<()> {
+    let it = Native::start().await?;
+    let script = r#"git checkout -q --orphan new; git branch -M main; n=0
+        save() { for _ in $(seq $1); do
+            n=$((n + 1)); export GIT_COMMITTER_DATE="$((1500000000 + n * 100)) +0000"
+            git commit -q --allow-empty -m $n
+        done; }
+        save 3; git branch old; git branch side; save 3; git checkout -qb dev; save 4
+        git checkout -q side; save 3; git checkout -q main; git merge -q --no-ff -m Merge side; save 2
+        git push -qf origin main dev old; ours=$(git remote get-url origin); theirs=file://$PWD; cd ..
+        for protocol in 0 2; do for steps in --unshallow --deepen=2 '--deepen=1 --deepen=3' --depth=4 \
+            --shallow-since=1500000450 --shallow-since=1500000950 '--depth=3 --shallow-exclude=old'; do
+            git config --global protocol.version $protocol
+            for url in $ours $theirs; do
+                rm -rf copy; git clone -q --depth 1 -b main $url copy; git -C copy fetch -q --depth 1 origin dev:dev
+                for step in $steps; do git -C copy fetch -q $step origin main; done
+                git -C copy fsck --no-dangling; before=$now
+                now=$(for ref in origin/main dev; do git -C copy rev-list --count $ref; done | xargs)
+            done
+            test "$before" = "$now" || { echo "$steps gives $before commits, not $now" >&2; exit 1; }
+        done; done"#;
+    it.clone("").await?.run(script).await.map(drop)
+}
+
+#[tokio::test]
+async fn the_text_of_a_pointer_is_saved_only_as_a_large_file() -> Result<()> {
+    let it = Native::start().await?;
+    it.model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
+    let text = tessera_catalog::lfs_pointer(Sha256::of(&weights(1)), weights(1).len() as u64);
+    let refused = it.model.commit("main", &[Edit::Inline("copy", text.as_bytes())]).await;
+    ensure_refused(refused.map(drop).map_err(Into::into), &["text of a Git LFS pointer"])?;
+    let wide = b"\xff\xfe*\0";
+    for (path, bytes, mode) in
+        [("copy", text.as_bytes(), "lfs"), (".gitattributes", wide, "regular")]
+    {
+        let advice = it.model.preupload("main", path, &Content::from(bytes)).await?;
+        ensure!(advice["uploadMode"] == mode, "{path}: {advice}");
+    }
+    it.model.push(Protocol::WholeFile, "main", "copy", text.clone().into_bytes()).await?;
+    ensure!(std::fs::read_to_string(it.clone("").await?.path("copy"))? == text);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_edit_that_takes_a_secret_out_of_a_blocked_file_can_be_pushed() -> Result<()> {
+    let it = Native::start().await?;
+    let clone = it.clone("").await?;
+    clone.run("seq 2001 > table; git add .; git commit -qm Leak; git push -q").await?;
+    let sha256 = Sha256::of(&std::fs::read(clone.path("table"))?).to_string();
+    it.node.operator.run(&["block", "add", &sha256]).await?;
+    clone.run("seq 2000 > table; git commit -qam Mend; git push -q").await?;
+    ensure_file(&it.model, "main", "table", &std::fs::read(clone.path("table"))?).await
+}
+
+#[tokio::test]
 async fn tags_branches_and_forced_pushes_go_both_ways() -> Result<()> {
     let it = Native::start().await?;
     let (clone, model) = (it.clone("").await?, &it.model);

@@ -269,6 +269,27 @@ async fn a_reply_that_is_not_read_gives_way() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_git_fetch_that_is_not_read_gives_way() -> Result<()> {
+    let (scene, den) = start(&[("TESSERA_REQUEST_MEMORY", "128MiB")]).await?;
+    let files = [1, 2, 3, 4].map(|seed| (seed.to_string(), noise(seed, 6 * MIB)));
+    let edits = Vec::from_iter(files.iter().map(|(path, bytes)| Edit::Inline(path, bytes)));
+    let body = format!("0032want {}\n00000009done\n", den.commit("main", &edits).await?);
+    let head = "POST /mallory/den/git-upload-pack HTTP/1.1\r\nHost: hub\r\nConnection: close";
+    let mut unread = Vec::new();
+    // Each is charged over 30 MiB, so the later ones get their packs only once earlier ones are cut off.
+    for _ in 0..3 {
+        let connection = unread.push_mut(TcpStream::connect(scene.node.address).await?);
+        let request = format!("{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        connection.write_all(request.as_bytes()).await?;
+        timeout(PATIENCE, connection.read_exact(&mut [0; 4096])).await??;
+    }
+    let mut rest = Vec::new();
+    timeout(PATIENCE, unread[0].read_to_end(&mut rest)).await??;
+    assert!(rest.len() < 23 * MIB);
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_address_that_hoards_connections_loses_only_its_own() -> Result<()> {
     let settings = [("TESSERA_MAX_CONNECTIONS", "50"), ("TESSERA_TRUSTED_PROXIES", "127.0.0.0/8")];
     let (scene, _) = start(&settings).await?;
