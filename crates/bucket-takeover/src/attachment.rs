@@ -7,16 +7,18 @@
 //! from an address that the store knows, or that shows a key which the first one had.
 
 use std::str::FromStr;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_buckets::{Buckets, Layout, Stage, hold};
 use tessera_catalog::{Catalog, RepositoryName};
 use tessera_keyspace::Selection;
-use tessera_metadata::{Key, Metadata, Record};
+use tessera_metadata::{FormatLevel, Key, Metadata, Record};
 use tessera_migration::{HOME, Waivers};
 use tessera_runtime::Reserve;
 use tessera_store::Store;
+use tokio::time::sleep;
 
 use crate::forward::Notes;
 use crate::legacy::{Legacy, patiently};
@@ -26,6 +28,8 @@ use crate::{Error, Obstacle, Reason, Result, Settings};
 
 const SAMPLED_KEYS: usize = 32;
 const DEEPEST: u8 = 16;
+const POLL: Duration = Duration::from_secs(1);
+const POLL_OF_SILENT_SERVER: Duration = Duration::from_secs(10);
 
 /// A legacy bucket to take over, written `NAME` or `NAME:DEPTH`.
 #[derive(Clone, Debug)]
@@ -64,6 +68,8 @@ struct Attached {
     is_released: bool,
     /// Whether [`detach_released`] has run to its end.
     is_tidied: bool,
+    /// The format level at which `is_released` was set. Earlier releases wrote none.
+    verdict_level: FormatLevel,
 }
 
 impl Record for Attached {
@@ -170,14 +176,52 @@ pub(crate) async fn set_released(
     is_released: bool,
 ) -> Result<()> {
     for place in Vec::from_iter(layouts.iter().map(|it| key(&it.bucket))) {
-        while let Some(seen) =
-            metadata.get(&place).await?.filter(|it| it.value.is_released != is_released)
-        {
-            let attached = Attached { is_released, is_tidied: false, ..seen.value };
+        let verdict_level = FormatLevel::NEWEST;
+        let differs = |it: &Attached| {
+            it.is_released != is_released || is_released && it.verdict_level != verdict_level
+        };
+        while let Some(seen) = metadata.get(&place).await?.filter(|it| differs(&it.value)) {
+            let attached = Attached { is_released, is_tidied: false, verdict_level, ..seen.value };
             metadata.put_if(&place, Some(seen.version), &attached).await.map(drop)?;
         }
     }
     Ok(())
+}
+
+/// Withdraws each verdict of an earlier format level, once its server is seen to be on. While that is silent
+/// the verdict stands, because the operator may have acted on it, and no `verify` could pass again.
+pub(crate) async fn withdraw_outdated_verdicts(
+    metadata: &Metadata,
+    legacy: &Legacy,
+    layouts: &[Layout],
+) {
+    let attempt = async |layout: &Layout| -> Result<bool> {
+        metadata.require_format(FormatLevel::NEWEST).await?;
+        let (name, place) = (&layout.bucket, key(&layout.bucket));
+        let is_outdated = |it: &Attached| it.is_released && it.verdict_level < FormatLevel::NEWEST;
+        let Some(seen) = metadata.get(&place).await?.filter(|it| is_outdated(&it.value)) else {
+            return Ok(true);
+        };
+        if layout.stage().await? == Stage::Detached {
+            return Ok(true);
+        }
+        if legacy.server.list(name, Selection::default(), None, 1).await.is_err() {
+            sleep(POLL_OF_SILENT_SERVER).await;
+            return Ok(false);
+        }
+        tracing::warn!(
+            bucket = name,
+            "an earlier release verified this bucket, whose server is still on: run `tessera migrate \
+             verify` again before you turn it off"
+        );
+        let withdrawn = Attached { is_released: false, ..seen.value };
+        Ok(metadata.put_if(&place, Some(seen.version), &withdrawn).await?.is_committed())
+    };
+    for layout in layouts {
+        while !attempt(layout).await.unwrap_or(false) {
+            sleep(POLL).await;
+        }
+    }
 }
 
 /// Call it after a restore or a loss of writes, while no node runs. `files_are_lost` if any were given

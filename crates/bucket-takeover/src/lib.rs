@@ -209,6 +209,8 @@ impl BucketTakeover {
 
     /// Takes jobs until it is dropped. It survives that at any point.
     pub async fn work_on(&self, signal: Signal) {
-        self.worker.clone().work_on(signal).await
+        let Verifier { store, legacy, layouts, .. } = &*self.verifier;
+        let withdrawal = attachment::withdraw_outdated_verdicts(store.metadata(), legacy, layouts);
+        tokio::join!(biased; self.worker.clone().work_on(signal), withdrawal);
     }
 }

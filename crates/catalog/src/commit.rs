@@ -273,7 +273,7 @@ impl Catalog {
         };
         let head = seen.value.0.ok_or_else(no_branch)?;
         match &proposal.parent {
-            Some(digits) if !head.commit.to_string().starts_with(&digits.to_ascii_lowercase()) => {
+            Some(digits) if !self.is_id_of(id, head.commit, digits).await? => {
                 Err(Error::StaleParent(head.commit))
             }
             _ => Ok((

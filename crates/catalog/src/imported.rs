@@ -56,12 +56,12 @@ impl AppliedAnew {
     }
 }
 
-/// What an earlier release made of a legacy commit that the switch missed. It is only read.
+/// What has become of a legacy commit that the switch missed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LateCommit {
-    /// Its sender is told that it had no effect, so it is never imported.
+    /// An earlier release told its sender that it had no effect, so it is never imported.
     Refused,
-    /// It is imported, so its sender is never told that it had no effect.
+    /// `verify` has imported it, and has yet to give it a branch.
     Imported,
 }
 

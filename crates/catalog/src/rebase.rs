@@ -41,7 +41,11 @@ impl Rebase {
             return Ok(());
         }
         let stale = || Error::StaleParent(head.commit);
-        let base = catalog.commit_by_id(id, self.base).await?.ok_or_else(stale)?;
+        let base = catalog.commits_of_git(id, &[self.base.into()]).await?.pop().flatten();
+        let (base_id, base) = base.ok_or_else(stale)?;
+        if head.commit == base_id {
+            return Ok(());
+        }
         let (then, mut later) = (catalog.tree(id, base.tree), catalog.tree(id, head.tree));
         let mut expected = Vec::new();
         for path in self.paths(changes) {
@@ -66,7 +70,7 @@ impl Rebase {
                 break;
             }
             next = commit.parent.ok_or_else(stale)?;
-            if next == self.base {
+            if next == base_id {
                 return Ok(());
             }
         }

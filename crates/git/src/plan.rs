@@ -17,23 +17,12 @@ impl Objects<'_> {
     /// The fetches, in order, for these commits' histories, and for these annotated tags of them. If
     /// nothing is lacking, that takes one read.
     pub async fn plan(&self, tips: &[CommitId], tags: &[(GitId, CommitId)]) -> Result<Vec<Fetch>> {
-        let mut seen = BTreeSet::from_iter(tips.iter().map(|id| GitId::from(*id)));
+        let seen = BTreeSet::from_iter(tips.iter().map(|id| GitId::from(*id)));
         let first = Vec::from_iter(seen.iter().chain(tags.iter().map(|it| &it.0)).copied());
         let lacking = self.catalog.lacking_git_objects(self.repository, &first).await?;
-        let (mut next, lacking_tags): (Vec<_>, Vec<_>) =
+        let (next, lacking_tags): (Vec<_>, Vec<_>) =
             lacking.into_iter().partition(|id| seen.contains(id));
-        let mut commits = BTreeMap::new();
-        while !next.is_empty() {
-            let mut older = Vec::new();
-            for id in next {
-                let commit = self.catalog.commit_by_id(self.repository, id.into()).await?;
-                let Some(commit) = commit else { continue };
-                let ancestors = Vec::from_iter(commit.ancestors().map(GitId::from));
-                older.extend(ancestors.iter().filter(|id| seen.insert(**id)));
-                commits.insert((commit.height, id), ancestors);
-            }
-            next = self.catalog.lacking_git_objects(self.repository, &older).await?;
-        }
+        let commits = self.walk_lacking(next, seen).await?;
 
         let mut fetches = Vec::new();
         for some in Vec::from_iter(commits).chunks(WANTS_IN_A_FETCH) {
@@ -50,6 +39,34 @@ impl Objects<'_> {
         Ok(fetches)
     }
 
+    /// The commits without objects in these histories, oldest first, each with those that it points to.
+    pub async fn without_objects(&self, tips: &[CommitId]) -> Result<Vec<(GitId, Vec<GitId>)>> {
+        let tips = Vec::from_iter(tips.iter().map(|id| GitId::from(*id)));
+        let lacking = self.catalog.lacking_git_objects(self.repository, &tips).await?;
+        let commits = self.walk_lacking(lacking, tips.into_iter().collect()).await?;
+        Ok(commits.into_iter().map(|((_, id), ancestors)| (id, ancestors)).collect())
+    }
+
+    async fn walk_lacking(
+        &self,
+        mut next: Vec<GitId>,
+        mut seen: BTreeSet<GitId>,
+    ) -> Result<BTreeMap<(u64, GitId), Vec<GitId>>> {
+        let mut commits = BTreeMap::new();
+        while !next.is_empty() {
+            let mut older = Vec::new();
+            for id in next {
+                let commit = self.catalog.commit_by_id(self.repository, id.into()).await?;
+                let Some(commit) = commit else { continue };
+                let ancestors = Vec::from_iter(commit.ancestors().map(GitId::from));
+                older.extend(ancestors.iter().filter(|id| seen.insert(**id)));
+                commits.insert((commit.height, id), ancestors);
+            }
+            next = self.catalog.lacking_git_objects(self.repository, &older).await?;
+        }
+        Ok(commits)
+    }
+
     /// One fetch of the commits and trees that `tips` lead to. It leaves out those of the `stored` commits that
     /// have their objects.
     pub async fn plan_trees(&self, tips: &[CommitId], stored: &[CommitId]) -> Result<Fetch> {
@@ -61,10 +78,9 @@ impl Objects<'_> {
         Ok(Fetch { wants: ids(tips), haves, needs_no_blobs: true })
     }
 
-    /// The commits without objects that no ref stands at, and that no other commit follows.
-    pub async fn unreached_tips(&self) -> Result<Vec<CommitId>> {
-        let refs = self.catalog.refs(self.repository).await?;
-        let mut reached = BTreeSet::from_iter(refs.into_iter().map(|(_, head)| head.commit));
+    /// The commits without objects that no other commit follows.
+    pub async fn tips_without_objects(&self) -> Result<Vec<CommitId>> {
+        let mut reached = BTreeSet::new();
         let (mut commits, mut all) =
             (self.store.metadata().scan_all(self.repository.key::<Commit>()), Vec::new());
         while let Some((key, commit)) = commits.try_next().await.map_err(CatalogError::from)? {

@@ -102,6 +102,11 @@ pub enum Error {
     Paused,
     #[error("another verification has been started since this one: wait for that one instead")]
     Superseded,
+    /// An earlier release began this round of `verify`.
+    #[error(
+        "an earlier release began this round: run `tessera migrate verify` again once every node is upgraded"
+    )]
+    OutdatedRound,
     #[error("too many others are changing the same record: try again")]
     Contended,
     #[error(transparent)]
@@ -149,7 +154,9 @@ impl Error {
             Self::BadFiles(_) | Self::BrokenHistory(_) | Self::MergeTooLarge(_) => {
                 ErrorKind::Corrupt
             }
-            Self::NotStarted | Self::Paused | Self::Superseded => ErrorKind::Conflict,
+            Self::NotStarted | Self::Paused | Self::Superseded | Self::OutdatedRound => {
+                ErrorKind::Conflict
+            }
             Self::UnsteadyListing => ErrorKind::Retry,
             Self::Blocked(_) | Self::StillNeeded(_) | Self::SuccessorHasNoCopy(_) => {
                 ErrorKind::Conflict

@@ -152,7 +152,7 @@ pub enum Error {
         "markers/narrowings/{0} is damaged in every cell. It records a right that was taken away: delete it from the cells, run this again, and then take that right away again"
     )]
     NarrowingDamaged(String),
-    #[error("the git history of {} has yet to be fetched from the legacy hub: try again later, or ask an operator to run `migrate verify`", .0.owner_and_name())]
+    #[error("the git history of {} has yet to be fetched from the legacy hub: try again later, or ask an operator to run `migrate verify`, or to remove the `legacy` setting if that hub is off for good", .0.owner_and_name())]
     GitNotImported(RepositoryName),
     #[error(transparent)]
     Git(tessera_git::Error),

@@ -53,19 +53,24 @@ impl Hub {
             let read = || async {
                 tokio::try_join!(biased; catalog.git_refs(id), catalog.conventions(id))
             };
-            let ((mut refs, lacking), conventions) = read().await?;
-            if !lacking.is_empty() {
-                // A twin never changes, so it would part old clones from their history for good.
-                if let Some(upstream) = self.upstream()
-                    && upstream.may_yet_give_git(repository).await?
-                {
-                    return Err(Error::GitNotImported(repository.name.clone()));
+            loop {
+                let ((mut refs, lacking), conventions) = read().await?;
+                if let Some(upstream) = self.upstream().filter(|_| !lacking.is_empty()) {
+                    // A twin never changes, so it would part old clones from their history for good.
+                    let heads = Vec::from_iter(lacking.iter().map(|it| it.head.commit));
+                    if !upstream.fetch_git(repository, &heads).await? {
+                        return Err(Error::GitNotImported(repository.name.clone()));
+                    }
+                    // Annotated tags may have come with the objects.
+                    if catalog.git_ids(id, &heads).await?.iter().any(Option::is_some) {
+                        continue;
+                    }
                 }
                 for it in lacking {
                     refs.push(catalog.make_twins(id, it).await?);
                 }
+                return Ok(Refs::new(refs, conventions.default_branch()));
             }
-            Ok(Refs::new(refs, conventions.default_branch()))
         };
         self.fail_if_deleted(repository, hold(read).await).await
     }

@@ -38,6 +38,8 @@ const REPOSITORIES_ON_A_PAGE: usize = 256;
 pub(crate) struct Round {
     pub(crate) number: u64,
     pub(crate) selection: Selection,
+    /// The store's format level when it was asked for. Earlier releases wrote none.
+    level: FormatLevel,
 }
 
 impl Record for Round {
@@ -77,11 +79,12 @@ impl Verifier {
             )));
         }
         // An older node would trust clocks, and release what it cannot see.
-        self.store.metadata().require_format(FormatLevel::FIVE).await?;
+        self.store.metadata().require_format(FormatLevel::NEWEST).await?;
         self.unseen.take_inventory(&self.layouts, inventory).await?;
         let begun = self.orders.change(|control, transaction| {
             control.rounds_asked += 1;
-            let round = Round { number: control.rounds_asked, selection: selection.clone() };
+            let (number, level) = (control.rounds_asked, FormatLevel::NEWEST);
+            let round = Round { number, selection: selection.clone(), level };
             transaction.put(&Key::new(HOME), &round);
         });
         Ok(begun.await?.rounds_asked)
@@ -89,10 +92,16 @@ impl Verifier {
 
     /// The outcome of a round, once all its jobs are done.
     pub(crate) async fn outcome(&self, number: u64) -> Result<Option<Verification>> {
-        let Some(Round { selection, .. }) = self.round().await?.filter(|it| it.number == number)
+        let Some(Round { selection, level, .. }) =
+            self.round().await?.filter(|it| it.number == number)
         else {
             return Err(Error::Refused("another `verify` has taken the place of this one".into()));
         };
+        if level < FormatLevel::NEWEST {
+            return Err(Error::Refused(
+                "an earlier release began this `verify`: run it again".into(),
+            ));
+        }
         let (whole, mut is_closed) = (selection.is_everything(), true);
         let mut report = Verification { whole, keys: Some(0), ..Verification::default() };
         for layout in self.layouts.iter() {

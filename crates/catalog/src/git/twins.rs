@@ -1,6 +1,7 @@
 //! Gives git a commit for one whose id is not git's: one that an earlier release made, or a hub without git.
 //!
-//! Invariant (fresh): a commit has one twin, which never changes. It is stored on condition that there is none.
+//! Invariant (fresh): a commit has one twin, which never changes. It is stored on condition that the commit has
+//! neither a twin nor its own objects.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,6 +60,21 @@ impl Catalog {
             .try_concat()
             .await?;
         Ok(commits.iter().map(|id| ids[distinct.partition_point(|it| it < id)]).collect())
+    }
+
+    /// Whether these digits begin a commit's id, or that of its twin.
+    pub async fn is_id_of(
+        &self,
+        repository: RepositoryId,
+        commit: CommitId,
+        digits: &str,
+    ) -> Result<bool> {
+        let digits = digits.to_ascii_lowercase();
+        if commit.to_string().starts_with(&digits) {
+            return Ok(true);
+        }
+        let twin = self.metadata.get(&GitTwin::key(repository, commit)).await?;
+        Ok(twin.is_some_and(|it| it.value.0.to_string().starts_with(&digits)))
     }
 
     /// The catalog's commit for each of git's.
@@ -146,6 +162,7 @@ impl Catalog {
         let twin = draft.put_commit(&mut transaction, repository, (&commit, &parents), id);
         self.store.require_alive(&mut transaction, repository);
         transaction.require(&key, None);
+        transaction.require(&Stored::key(repository, id.into()), None);
         transaction.put(&key, &GitTwin(twin));
         transaction.put(
             &TagObject::key(repository, twin.into()),
@@ -155,7 +172,7 @@ impl Catalog {
         if outcome.map_err(tessera_metadata::Error::repeatable)?.is_committed() {
             made.insert(id, InGit { id: twin, tree: draft.tree() });
             draft.remember(self, repository);
-        } else if self.metadata.get(&key).await?.is_none() {
+        } else if self.git_ids(repository, &[id]).await?[0].is_none() {
             return Err(tessera_store::Error::Retired.into());
         }
         Ok(())

@@ -133,6 +133,7 @@ impl<'a> Push<'a> {
             };
             push.updates.push((update, target));
         }
+        push.refuse_twinned().await?;
         let (large, inline): (Vec<_>, Vec<_>) = push.files.iter().cloned().partition(|it| it.1.lfs);
         objects.catalog.require_stored(objects.repository, &large).await?;
         for some in inline.chunks(FILES_AT_ONCE) {
@@ -158,8 +159,9 @@ impl<'a> Push<'a> {
     /// What is left to do once it is stored, for each update in turn.
     pub async fn moves(&self, refs: &Refs) -> Result<Vec<GitRefMove>> {
         let Objects { catalog, repository, .. } = self.objects;
-        let tips = Vec::from_iter(self.updates.iter().filter_map(|it| Some(it.1.as_ref()?.commit)));
-        let mut records = catalog.commits_of_git(repository, &tips).await?.into_iter();
+        // No commit gets a twin once its objects are stored, so this answer lasts.
+        self.refuse_twinned().await?;
+        let mut records = catalog.commits_of_git(repository, &self.tips()).await?.into_iter();
         let (mut moves, mut sent_from, mut starts) = (Vec::new(), 0, BTreeMap::new());
         for (Allowed { name, from, .. }, target) in &self.updates {
             let mut it = GitRefMove {
@@ -187,6 +189,28 @@ impl<'a> Push<'a> {
             moves.push(it);
         }
         Ok(moves)
+    }
+
+    fn tips(&self) -> Vec<GitId> {
+        self.updates.iter().filter_map(|it| Some(it.1.as_ref()?.commit)).collect()
+    }
+
+    /// A ref at a commit that has a twin would be shown at that twin, and not where it was pushed.
+    async fn refuse_twinned(&self) -> Result<()> {
+        let (Objects { catalog, repository, .. }, tips) = (self.objects, self.tips());
+        let shown =
+            catalog.git_ids(repository, &Vec::from_iter(tips.iter().map(|&it| it.into()))).await?;
+        match tips
+            .into_iter()
+            .zip(shown)
+            .find_map(|(id, shown)| Some((id, shown.filter(|it| *it != id)?)))
+        {
+            Some((id, twin)) => Err(Error::Declined(format!(
+                "commit {id} came here without git's objects, and git is shown {twin} in its place. To put \
+                 its history back, add a commit to it with `git commit --allow-empty`, and push that"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Whether the history of `tip` has the commit of a ref. It reads none of the commits that the push has met.

@@ -1,5 +1,5 @@
 //! Queues, once for a store, the repositories that an earlier release has copied without git's objects.
-//! It only gets them sooner: `verify` fetches whatever is still lacking.
+//! It only gets them sooner: `verify` and git's requests fetch whatever is still lacking.
 
 use serde::{Deserialize, Serialize};
 use tessera_catalog::{GitId, Repository};
@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::RETRY;
 use crate::work::Task;
-use crate::{Migration, Obstacle, Reason, Result};
+use crate::{Migration, Result};
 
 /// A hub has no git if it shows none for so many repositories in a row, before it has shown any.
 const TRIED_FOR_GIT: usize = 8;
@@ -30,20 +30,6 @@ impl Migration {
             tracing::debug!(%error, "the imports of git's objects are not yet queued");
             sleep(RETRY).await;
         }
-    }
-
-    /// Whether a switched repository lacks imported commits' objects that the hub may still give.
-    pub(crate) async fn may_yet_give_git(&self, switched: &Repository) -> Result<bool> {
-        if switched.authority.legacy_id().is_none() && switched.on_the_hub.is_none()
-            || self.orders.recent().await?.hub_is_released()
-            || !self.lacks_objects(switched).await?
-        {
-            return Ok(false);
-        }
-        let lack = vec![Obstacle::new(Reason::GitObjects, "its git objects have not been fetched")];
-        let is_waived =
-            self.waivers.apply(&switched.name.to_string(), lack).await?.standing.is_empty();
-        Ok(!is_waived && self.legacy.speaks_git(&switched.as_on_the_hub().name).await?)
     }
 
     async fn lacks_objects(&self, ours: &Repository) -> Result<bool> {

@@ -96,8 +96,8 @@ impl Names for Forwarding {
         self.migration.rule.likely_legacy(name)
     }
 
-    async fn may_yet_give_git(&self, switched: &Repository) -> Result<bool> {
-        Ok(self.migration.may_yet_give_git(switched).await?)
+    async fn fetch_git(&self, switched: &Repository, heads: &[CommitId]) -> Result<bool> {
+        Ok(self.migration.fetch_git(switched, heads).await?)
     }
 
     async fn confirm(

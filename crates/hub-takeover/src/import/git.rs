@@ -3,7 +3,7 @@
 //! Invariant (kept): where the hub speaks git, a repository neither switches nor passes `verify` without
 //! the objects of its refs, unless the operator waives that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use tessera_accounts::Access;
@@ -91,7 +91,8 @@ impl RepositoryImporter {
                 kept => kept?,
             }
             if occasion == Occasion::Late {
-                self.fetch_unreached(of).await?;
+                let tips = self.objects(of.id).tips_without_objects().await?;
+                self.fetch_shown(of, occasion, &tips).await?;
             }
             Ok(GitImport::Done)
         };
@@ -123,15 +124,67 @@ impl RepositoryImporter {
         }
     }
 
-    /// Fetches the objects of the commits that are read only by their ids, if the hub has kept them.
-    async fn fetch_unreached(&self, of: &Repository) -> Result<()> {
-        for tip in self.objects(of.id).unreached_tips().await? {
-            match self.fetch_history(of, Occasion::Late, &[tip], &[]).await {
-                Err(Error::Git(GitError::Missing(_))) => {}
+    /// Fetches the objects of commits that have just been imported late. Returns what keeps them back.
+    pub(crate) async fn import_late_git(
+        &self,
+        of: &Repository,
+        tips: &[CommitId],
+    ) -> Result<Option<Obstacle>> {
+        if tips.is_empty() || !self.legacy.speaks_git(&of.name).await? {
+            return Ok(None);
+        }
+        match self.fetch_history(of, Occasion::Late, tips, &[]).await {
+            Err(error @ (Error::Git(_) | Error::Legacy(_) | Error::Blocked(_))) => {
+                let detail = format!("its git objects could not be fetched: {error}");
+                Ok(Some(Obstacle::new(Reason::GitObjects, detail)))
+            }
+            fetched => fetched.map(|()| None),
+        }
+    }
+
+    /// Fetches the objects of each commit in these histories that the hub shows, whether or not a ref leads to
+    /// it there. Returns `false` if git does not give some, as it need not once no ref does.
+    pub(super) async fn fetch_shown(
+        &self,
+        of: &Repository,
+        occasion: Occasion,
+        tips: &[CommitId],
+    ) -> Result<bool> {
+        // The hub has no descendant of a commit that it lacks, so it is asked about few of those made here.
+        let (mut absent, mut shown) = (BTreeSet::new(), BTreeSet::new());
+        let lacking = self.objects(of.id).without_objects(tips).await?;
+        for (id, _) in lacking.iter().filter(|it| tips.contains(&it.0.into())) {
+            match self.lookups.shows_commit(&of.name, (*id).into()).await? {
+                true => shown.insert(*id),
+                false => absent.insert(*id),
+            };
+        }
+        for (id, ancestors) in lacking.iter().rev() {
+            if shown.contains(id) {
+                shown.extend(ancestors);
+            }
+        }
+        for (id, ancestors) in &lacking {
+            let is_shown = shown.contains(id)
+                || !absent.contains(id)
+                    && !ancestors.iter().any(|it| absent.contains(it))
+                    && self.lookups.shows_commit(&of.name, (*id).into()).await?;
+            if is_shown {
+                shown.insert(*id)
+            } else {
+                absent.insert(*id)
+            };
+        }
+        let lacking = Vec::from_iter(lacking.iter().filter(|it| shown.contains(&it.0)));
+        let followed = BTreeSet::from_iter(lacking.iter().flat_map(|it| &it.1));
+        let mut has_all = true;
+        for (id, _) in lacking.iter().filter(|it| !followed.contains(&it.0)) {
+            match self.fetch_history(of, occasion, &[(*id).into()], &[]).await {
+                Err(Error::Git(GitError::Missing(_))) => has_all = false,
                 fetched => fetched?,
             }
         }
-        Ok(())
+        Ok(has_all)
     }
 
     async fn fetch_history(

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::{
-    BlobId, Commit, CommitId, Edit, File, Head, IndexedFromStart, PointerLength, RefName,
-    Repository, TagObject, TreeId,
+    BlobId, Commit, CommitId, Edit, File, Head, IndexedFromStart, LateCommit, PointerLength,
+    RefName, Repository, TagObject, TreeId,
 };
 use tessera_legacy::{self as legacy, Files, Object, fits_a_url};
 use tessera_metadata::{Transaction, Version};
@@ -335,6 +335,9 @@ impl Import<'_> {
         }
         for (id, commit, ..) in &commits {
             commit.put(&mut writes, repository.id, *id);
+            if self.occasion == Occasion::Late && repository.authority.is_switched() {
+                writes.put(&LateCommit::key(repository.id, *id), &LateCommit::Imported);
+            }
         }
         if self.occasion == Occasion::Correction {
             // Nodes cache a commit's tree only for as long as this record keeps its version.

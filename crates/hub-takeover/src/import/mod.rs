@@ -11,6 +11,7 @@ mod ancestry;
 mod claims;
 mod copy;
 mod correction;
+pub(crate) mod duplicates;
 pub(crate) mod failed_hash;
 mod file_copy;
 mod git;
@@ -25,6 +26,7 @@ mod short_ids;
 mod strand;
 mod tags;
 mod trees;
+pub(crate) mod true_objects;
 
 use crate::import::refs::RefRecords;
 use crate::names::lookups::Lookups;
@@ -179,6 +181,8 @@ pub(crate) struct RepositoryImporter {
     pub(crate) pacer: Arc<Pacer>,
     pub(crate) ref_records: Arc<RefRecords>,
     pub(crate) lookups: Arc<Lookups>,
+    pub(crate) sources: duplicates::Sources,
+    pub(crate) git_turns: true_objects::Turns,
 }
 
 #[tessera_runtime::boxed]

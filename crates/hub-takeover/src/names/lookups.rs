@@ -52,6 +52,17 @@ impl Lookups {
         Ok(self.legacy.refs(&Credential::Operator, name).await?)
     }
 
+    /// Whether the hub has this commit. Two routes are asked, so that one false denial does not lose it.
+    pub(crate) async fn shows_commit(
+        &self,
+        name: &RepositoryName,
+        commit: CommitId,
+    ) -> Result<bool> {
+        let id = commit.to_string();
+        Ok(self.commit_there(name, &id).await? == Some(commit)
+            || self.log_down_to(name, &id, commit).await?.contains(&commit))
+    }
+
     /// The commits that a legacy revision reaches, up to `last`. None if there is no such revision.
     pub(crate) async fn log_down_to(
         &self,

@@ -6,7 +6,8 @@
 //! imports and compares it there, as it does whatever reaches the hub after a switch.
 //!
 //! Invariant (kept): `verify` fails for a shadowed repository until it has been copied whole under
-//! its other name, or the operator has waived it. No commit of a user's is replaced.
+//! its other name, or the operator has waived it. One that has nothing but our own commits and files is
+//! an export, and shadows nothing. No commit of a user's is replaced.
 
 use serde::{Deserialize, Serialize};
 use tessera_accounts::Grants;

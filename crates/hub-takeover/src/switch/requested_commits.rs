@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use quick_cache::sync::Cache;
-use tessera_catalog::{Commit, CommitId, FewestDigits, PinnedCommit, Repository, RepositoryName};
+use tessera_catalog::{Commit, CommitId, FewestDigits, PinnedCommit, Repository};
 use tessera_metadata::{MAX_OPERATIONS, Metadata, Transaction};
 use tessera_store::{RepositoryId, Store};
 
@@ -106,7 +106,7 @@ impl RequestedCommits {
         let keys: Vec<_> = commits.iter().map(|commit| Commit::key(ours.id, *commit)).collect();
         let mut obstacles = Vec::new();
         for (commit, stored) in commits.into_iter().zip(self.metadata.get_many(&keys).await?) {
-            if stored.is_none() && self.is_served_there(&ours.name, commit).await? {
+            if stored.is_none() && self.lookups.shows_commit(&ours.name, commit).await? {
                 let detail = format!(
                     "commit {commit} has been read by its id, and no ref reaches it. If its owner \
                      wants to keep it, tag it on the legacy hub and verify again"
@@ -115,12 +115,5 @@ impl RequestedCommits {
             }
         }
         Ok(obstacles)
-    }
-
-    /// Two routes are asked, so that one false denial does not lose the commit.
-    async fn is_served_there(&self, name: &RepositoryName, commit: CommitId) -> Result<bool> {
-        let id = commit.to_string();
-        Ok(self.lookups.commit_there(name, &id).await? == Some(commit)
-            || self.lookups.log_down_to(name, &id, commit).await?.contains(&commit))
     }
 }

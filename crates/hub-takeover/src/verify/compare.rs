@@ -156,6 +156,24 @@ impl Verifier {
         Ok(())
     }
 
+    /// The same for a repository that was made here, and may be a duplicate of one that was not.
+    pub(super) async fn verify_duplicates_git(
+        &self,
+        name: &RepositoryName,
+        verdict: &mut Verdict,
+    ) -> Result<()> {
+        let is_made_here = |it: &Repository| {
+            !it.deleted
+                && it.authority.is_switched()
+                && it.as_on_the_hub().authority.legacy_id().is_none()
+        };
+        if let Some(ours) = self.catalog.lookup(name).await?.filter(is_made_here) {
+            let obstacles = self.importer.import_duplicates_git(&ours).await?;
+            verdict.add(self.waivers.apply(&name.to_string(), obstacles).await?);
+        }
+        Ok(())
+    }
+
     /// An obstacle if a repository is public here, although its owner has hidden it on the legacy hub.
     async fn hidden_since_switch(
         &self,
@@ -259,6 +277,7 @@ impl Verifier {
                     return Ok(Some(*copy));
                 }
                 Recovery::Deleted => {}
+                Recovery::Unplanned if self.is_export(theirs, &ours).await? => {}
                 Recovery::Unplanned => verdict.add(
                     self.waivers.apply(&name.to_string(), vec![shadowed(name, &theirs.id)]).await?,
                 ),

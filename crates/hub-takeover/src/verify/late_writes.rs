@@ -4,19 +4,27 @@
 //! the legacy hub. No ref of the repository's users is moved. Only a commit that an earlier release has
 //! refused is left out (`authority/missed_commits.rs`). A file that has been purged here stays purged,
 //! and fails the round.
+//!
+//! Invariant: a commit that the store had already is no late write, wherever the hub's refs stand, since an
+//! export puts them there. One that `verify` imports is marked in the same transaction, until it has its branch.
+//! No such branch is made if it would bring back what a squash has dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use tessera_catalog::{Commit, CommitId, Error as CatalogError, Head, RefName, Repository};
+use tessera_catalog::{
+    Commit, CommitId, Error as CatalogError, Head, LateCommit, RefName, Repository,
+};
 use tessera_legacy::{Credential, StoredObject, all_commits};
 use tessera_store::RepositoryId;
 
 use super::Verifier;
+use super::arrivals::{Arrivals, take_reached};
 use super::verdict::Verdict;
 use crate::authority::missed_commits::branch_for;
 use crate::import::{Import, Occasion, Wanted};
 use crate::refs::listing_check::{Heads, by_name, is_both_branch_and_tag, lost};
+use crate::switch::waiver::require_waived;
 use crate::{Obstacle, Reason, Result};
 
 #[tessera_runtime::boxed]
@@ -29,7 +37,7 @@ impl Verifier {
         objects: &[StoredObject],
         verdict: &mut Verdict,
     ) -> Result<Vec<RefName>> {
-        self.leave_out_refused(ours, refs, verdict).await?;
+        let exported = self.leave_out_known(ours, refs, verdict).await?;
         let wanted = objects.iter().cloned().map(Wanted::from);
         let late = self.importer.lacking(ours.id, wanted.collect()).await?;
         let mut import = Import::new(&self.importer, ours, Occasion::Late);
@@ -41,21 +49,37 @@ impl Verifier {
                 |file: &Wanted| format!("imported {}, which arrived late", file.object.sha256);
             verdict.notes.extend(late.iter().map(note));
         }
-        self.keep_late_refs(ours, imported.heads, verdict).await?;
+        self.keep_late_refs(ours, imported.heads, &exported, verdict).await?;
         Ok(imported.broken_refs)
     }
 
-    async fn leave_out_refused(
+    /// Returns the refs that have moved to commits of our own.
+    async fn leave_out_known(
         &self,
         ours: &Repository,
         refs: &mut Vec<(RefName, CommitId)>,
         verdict: &mut Verdict,
-    ) -> Result<()> {
-        let at_switch = self.ref_records.imported_refs(ours.id).await?;
+    ) -> Result<BTreeSet<RefName>> {
+        let (at_switch, mut exported) =
+            (self.ref_records.imported_refs(ours.id).await?, BTreeSet::new());
         for (name, listed) in std::mem::take(refs) {
             let before = at_switch.get(&name).map(|head| head.commit);
-            if !verdict.is_recovered && self.is_exported(ours.id, &name, listed, before).await? {
-                refs.extend(before.map(|before| (name, before)));
+            if !verdict.is_recovered
+                && let Some(commit) = self.our_own(ours.id, &name, listed, before).await?
+            {
+                if !self.leads_to(ours.id, &name, commit).await? {
+                    verdict.notes.push(format!(
+                        "{name} is at commit {commit} on the legacy hub, but not here. Tessera has that \
+                         commit, so it gets no branch"
+                    ));
+                }
+                // After the export of a squash, the hub may have let go of what it had at the switch.
+                if let Some(before) = before
+                    && self.lookups.shows_commit(&ours.name, before).await?
+                {
+                    refs.push((name.clone(), before));
+                }
+                exported.insert(name);
                 continue;
             }
             let mut head = Some(listed);
@@ -73,29 +97,42 @@ impl Verifier {
             }
             refs.extend(head.map(|head| (name, head)));
         }
-        Ok(())
+        Ok(exported)
     }
 
-    /// Whether a ref has moved since the switch to a commit that ours of the same name has, as by `tessera export`.
-    async fn is_exported(
+    /// The commit of a ref that has moved since the switch, if it did not come from the hub by that move.
+    async fn our_own(
         &self,
         repository: RepositoryId,
         name: &RefName,
         listed: CommitId,
         at_switch: Option<CommitId>,
-    ) -> Result<bool> {
+    ) -> Result<Option<CommitId>> {
         if at_switch == Some(listed) || !name.is_servable() {
-            return Ok(false);
+            return Ok(None);
         }
-        let commit =
-            self.catalog.commits_of_git(repository, &[listed.into()]).await?.pop().flatten();
-        let head = self.metadata.get(&name.key(repository)).await?.and_then(|it| it.value.0);
-        let Some(((commit, _), head)) = commit.zip(head) else { return Ok(false) };
+        let found = self.catalog.commits_of_git(repository, &[listed.into()]).await?.pop();
+        let Some((commit, _)) = found.flatten() else { return Ok(None) };
+        let keys = (LateCommit::key(repository, commit), branch_for(name, commit).key(repository));
+        let (None, None) = self.metadata.get_together(keys).await? else { return Ok(None) };
         let is_older = match at_switch {
             Some(before) => self.catalog.reaches(repository, before, commit).await?,
             None => false,
         };
-        Ok(!is_older && self.catalog.reaches(repository, head.commit, commit).await?)
+        Ok((!is_older).then_some(commit))
+    }
+
+    /// Whether our ref of this name has the commit in its history.
+    async fn leads_to(
+        &self,
+        repository: RepositoryId,
+        name: &RefName,
+        commit: CommitId,
+    ) -> Result<bool> {
+        match self.metadata.get(&name.key(repository)).await?.and_then(|it| it.value.0) {
+            Some(head) => Ok(self.catalog.reaches(repository, head.commit, commit).await?),
+            None => Ok(false),
+        }
     }
 
     /// Imports the commits that were acknowledged under an old name too late for the switch to know.
@@ -124,10 +161,22 @@ impl Verifier {
         &self,
         ours: &Repository,
         heads: Vec<(RefName, Head)>,
+        exported: &BTreeSet<RefName>,
         verdict: &mut Verdict,
     ) -> Result<()> {
         let (mut at_switch, listed) =
             (self.ref_records.imported_refs(ours.id).await?, by_name(&heads));
+        let (arrivals, mut placed) =
+            (Arrivals::read(&self.catalog, &self.metadata, ours.id).await?, Vec::new());
+        // Git would be shown twins of commits that had a ref before their objects.
+        let late = heads.iter().filter(|it| arrivals.has(it.1.commit));
+        let late = Vec::from_iter(late.map(|(_, head)| head.commit));
+        if let Some(obstacle) = self.importer.import_late_git(ours, &late).await?
+            && verdict.is_recovered
+        {
+            // No gateway knows where to ask for these.
+            require_waived(&self.waivers, &ours.name, vec![obstacle]).await?;
+        }
         if verdict.is_recovered && at_switch.is_empty() {
             self.importer.keep_conventions_so_far(ours, &heads).await?;
             if !listed.contains_key(&RefName::main()) {
@@ -150,6 +199,7 @@ impl Verifier {
             self.doubt_listing(ours, &listed, name, verdict).await?;
             // A ref is recovered only once, so it must not come from a stale list.
             if verdict.is_recovered && self.rescue.recover_ref(ours.id, name, *head).await? {
+                placed.push(commit);
                 continue;
             }
             if let Some(before) = before
@@ -165,19 +215,29 @@ impl Verifier {
             let branch = branch_for(name, commit);
             // A tombstone means that the owner has seen the branch, and deleted it.
             if self.metadata.get(&branch.key(ours.id)).await?.is_none() {
+                if arrivals.follows_squashed(&self.catalog, commit).await? {
+                    verdict.notes.push(format!(
+                        "{name} moved to commit {commit} on the legacy hub after the switch. A branch \
+                         there would publish what a squash has dropped, so only writers can read it, by \
+                         its id: tell its owner before the next prune"
+                    ));
+                    continue;
+                }
                 match self.catalog.create_ref(ours, &branch, *head).await {
                     Ok(()) | Err(CatalogError::RefExists(_)) => {}
                     Err(error) => return Err(error.into()),
                 }
                 self.missed_commits.drop_needless_branch(ours.id, name, commit).await?;
             }
+            placed.push(commit);
             verdict.notes.push(format!(
                 "{name} moved to commit {commit} on the legacy hub after the switch, by a write that \
                  bypassed the gateways or was never acknowledged: kept as branch {}",
                 branch.short()
             ));
         }
-        for name in at_switch.into_keys() {
+        arrivals.unmark(&self.metadata, placed).await?;
+        for name in at_switch.into_keys().filter(|it| !exported.contains(it)) {
             self.doubt_listing(ours, &listed, &name, verdict).await?;
             verdict.notes.push(format!(
                 "{name} was deleted on the legacy hub after the switch, but not here"
@@ -252,20 +312,4 @@ impl Verifier {
         let detail = format!("the legacy hub's list of refs disagrees with its answer for {name}");
         self.report_denial(&ours.name, &detail, verdict).await
     }
-}
-
-/// Removes the commits that these heads reach, and returns each with those that it points to.
-fn take_reached(
-    commits: &mut BTreeMap<CommitId, Commit>,
-    mut heads: Vec<CommitId>,
-) -> Vec<(CommitId, Vec<CommitId>)> {
-    let mut taken = Vec::new();
-    while let Some(id) = heads.pop() {
-        if let Some(commit) = commits.remove(&id) {
-            let ancestors = Vec::from_iter(commit.ancestors());
-            heads.extend(&ancestors);
-            taken.push((id, ancestors));
-        }
-    }
-    taken
 }

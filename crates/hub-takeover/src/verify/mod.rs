@@ -7,13 +7,16 @@
 //! repository, found no problem, had a steady listing by a token that is an operator's or has been
 //! waived, and at its end the catalog holds no repository that has not switched or awaits trials.
 
+mod arrivals;
 mod compare;
+mod exported;
 mod file_reader;
 mod final_read_back;
 mod first_release;
 mod inventory;
 mod late_writes;
 pub(crate) mod operator_token;
+mod outdated;
 mod own_files;
 mod read_back;
 mod scope;
@@ -37,7 +40,7 @@ use quick_cache::sync::Cache;
 use tessera_accounts::{Accounts, TokenId};
 use tessera_catalog::{Catalog, RepositoryName};
 use tessera_legacy::{LegacyHub, Probe};
-use tessera_metadata::{Key, Metadata};
+use tessera_metadata::{FormatLevel, Key, Metadata};
 use tessera_migration::{CompletenessEvidence, Finding, Verification};
 use tessera_migration::{Orders, Waivers};
 use tessera_runtime::{ErrorKind, Timestamp, fault};
@@ -135,6 +138,8 @@ impl Verifier {
         if control.paused {
             return Err(Error::Paused);
         }
+        // An older worker would take some of its jobs, and look for less.
+        self.metadata.require_format(FormatLevel::NEWEST).await?;
         // Workers would wait for a hub that is off or rejects the token, but the operator would
         // rather be told.
         self.operator_token.examine_token(&self.lookups.first_names().await?).await?;
@@ -148,6 +153,7 @@ impl Verifier {
             .orders
             .change(|control, transaction| {
                 control.rounds_asked += 1;
+                control.round_level = FormatLevel::NEWEST;
                 control.round_is_whole = selection.is_everything();
                 let number = control.rounds_asked;
                 let round = Round {
@@ -171,6 +177,9 @@ impl Verifier {
         let control = self.orders.current().await?;
         if control.rounds_asked != round {
             return Err(Error::Superseded);
+        }
+        if control.round_level < FormatLevel::NEWEST {
+            return Err(Error::OutdatedRound);
         }
         // This comes before the queues, so that it counts no catch-up whose jobs are overlooked.
         let record = self.round_record(round).await?;
@@ -226,6 +235,7 @@ impl Verifier {
             if control.rounds_asked == round && decides {
                 control.verified = is_finished.then(Timestamp::now);
                 control.is_released = report.legacy_can_be_turned_off;
+                (control.verdict_level, control.verdict_round) = (control.round_level, round);
             }
         });
         // A later round overwrites verdicts, so this one's may have been missed.
@@ -401,6 +411,7 @@ impl Verifier {
             if !is_only_here {
                 self.compare(name, &mut verdict).await?;
             }
+            self.verify_duplicates_git(name, &mut verdict).await?;
             Box::pin(read_own_files(self, name, &mut verdict)).await
         };
         match check.await {

@@ -7,7 +7,6 @@ use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_catalog::RepositoryName;
-use tessera_migration::is_switched;
 
 use super::Verifier;
 use super::verdict::FINDINGS_SHOWN;
@@ -59,8 +58,14 @@ impl Verifier {
                 return Ok(None);
             }
         }
-        if is_switched(&self.catalog.lookup(name).await?) {
-            return Ok(Some(shadowed(name, legacy_id)));
+        if let Some(ours) = self.catalog.lookup(name).await?.filter(|it| it.authority.is_switched())
+        {
+            // An export may have made it since the round's listing, or a gateway have listed it again.
+            let is_export = match self.lookups.incarnation_there(name).await? {
+                Some(theirs) if theirs.id == legacy_id => self.is_export(&theirs, &ours).await?,
+                _ => false,
+            };
+            return Ok((!is_export).then(|| shadowed(name, legacy_id)));
         }
         let detail = format!(
             "the legacy hub no longer shows this repository ({legacy_id}), and nobody deleted it \

@@ -1,7 +1,7 @@
 //! Which repository a name stands for.
 
 use tessera_accounts::Caller;
-use tessera_catalog::{Alias, Repository, RepositoryName};
+use tessera_catalog::{Alias, CommitId, Repository, RepositoryName};
 use tessera_store::RepositoryId;
 
 use crate::{Filter, Hub, Page, Result, Summary};
@@ -15,8 +15,8 @@ pub trait Names: Send + Sync {
     /// A record with which a read was lately forwarded. It may be stale, so it only spares a lookup.
     fn likely_legacy(&self, name: &RepositoryName) -> Option<Repository>;
 
-    /// Whether git's objects may still come from the upstream, for a switched repository that lacks some.
-    async fn may_yet_give_git(&self, switched: &Repository) -> Result<bool>;
+    /// Fetches the git objects that the upstream has for these histories. Returns whether it has no more to give.
+    async fn fetch_git(&self, switched: &Repository, heads: &[CommitId]) -> Result<bool>;
 
     /// The name's record, brought into step with the upstream unless `seen` can be relied on.
     async fn confirm(

@@ -94,6 +94,10 @@ impl HttpHub {
         let request = self.clients.content.get(self.git_url(repository, "git-upload-pack"));
         let request = self.sign(&Credential::Operator, request)?;
         let reply = transport::exchange(request, self.deadlines.silence).await?;
+        // A proxy says this of a hub that is down, and that is no word on git.
+        if matches!(reply.status().as_u16(), 408 | 429 | 500 | 502..) {
+            return Err(Error::unknown(format!("git's route answers {}", reply.status())));
+        }
         let kind = transport::header(&reply, CONTENT_TYPE.as_str());
         Ok(matches!(reply.status(), StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
             || kind.is_some_and(|it| it.starts_with("application/x-git-")))

@@ -207,3 +207,17 @@ async fn a_later_level_shuts_this_release_out() -> Result<()> {
     ensure!(matches!(joined, Err(Error::NewerFormat { .. })));
     Ok(())
 }
+
+#[tokio::test]
+async fn verify_waits_for_the_last_older_node() -> Result<()> {
+    let fixture = Fixture::unpack(fixture::SEVENTH, &[]).await?;
+    let engine = SqliteEngine::open(fixture.data.path().join("metadata.sqlite"))?;
+    let metadata = Metadata::new(Arc::new(engine), 16);
+    beside((&metadata, (THIRD_RELEASE, FormatLevel::FIVE)), async {
+        let node = fixture.node().start().await?;
+        let refusal = node.operator.run(&["migrate", "verify"]).await.err().context("it began")?;
+        ensure!(format!("{refusal:#}").contains("upgrade"), "{refusal:#}");
+        Ok(())
+    })
+    .await
+}

@@ -10,7 +10,7 @@ use tokio::process::Command;
 
 use crate::git::{Checkout, ID, switch_with_the_word, world_with_git};
 use crate::world::{
-    ADA, BOB, NOTE, Setup, World, ensure_file, ensure_head, ensure_refused, status, weights,
+    ADA, BOB, NOTE, Setup, World, ensure_file, ensure_head, ensure_refused, status, texts, weights,
     write_note,
 };
 
@@ -65,7 +65,6 @@ async fn an_export_brings_the_legacy_hub_up_to_date_and_is_no_late_write() -> Re
 
     write_note(&model, "newer").await?;
     let refs = model.refs().await?;
-    world.migrate(&["waive", "ada/new", "shadowed"]).await?;
     let notes = world.turn_off().await?;
     ensure!(
         model.refs().await? == refs && !notes.iter().any(|it| it.contains("bypassed")),
@@ -201,4 +200,46 @@ async fn an_export_is_resumed_sends_parts_and_leaves_out_a_blocked_file() -> Res
     let said = export(&world.gateway, &["ada/new", "--to", &to]).await?;
     ensure!(said.contains("left out, as blocked or purged: leaked.pt"), "{said}");
     ensure_file(&world.direct("ada/new"), "main", "large.pt", &weights(2)).await
+}
+
+#[tokio::test]
+async fn verify_brings_back_nothing_that_was_squashed_or_deleted_after_an_export() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let (model, all) = (world.model(ID), ["--all", "--to", &liar.url]);
+    let leak = write_note(&model, "secret").await?;
+    model.create_branch("ended", "main").await?;
+    export(&world.gateway, &all).await?;
+    model.delete_branch("ended").await?;
+    write_note(&model, "clean").await?;
+    squash(&model).await?;
+    let verify = async || {
+        let report = world.migrate(&["verify"]).await?;
+        ensure!(report["legacy_can_be_turned_off"] == true, "{report}");
+        ensure!(texts(&model.refs().await?["branches"], "name") == ["main"], "{report}");
+        let strangers = Client::new(&world.gateway.url).model(ID);
+        ensure!(status(strangers.resolve(&leak, NOTE).await) == 404);
+        Ok(report["notes"].to_string())
+    };
+    verify().await?;
+    // Nor by way of a commit that has bypassed the gateways, which writers can still read.
+    let late = write_note(&world.direct(ID), "late").await?;
+    for _ in 0..2 {
+        ensure!(verify().await?.contains("would publish what a squash has dropped"));
+    }
+    ensure_file(&model, &late, NOTE, b"late").await
+}
+
+#[tokio::test]
+async fn an_exported_repository_shadows_nothing_until_the_hub_has_more_in_it() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let model = world.model("ada/new");
+    model.create(false).await?;
+    model.push(Protocol::Xet, "main", "new.pt", weights(1)).await?;
+    export(&world.gateway, &["--all", "--to", &liar.url]).await?;
+    ensure!(crate::git::rename(model.client(), "ada/new", "ada/newer").await == 200);
+    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == true);
+    write_note(&world.direct("ada/new"), "only there").await?;
+    ensure_refused(world.migrate(&["verify"]).await, &["shadowed"])
 }

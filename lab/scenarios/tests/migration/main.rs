@@ -81,6 +81,7 @@ mod switch;
 mod tag_messages;
 mod tokens;
 mod trials;
+mod true_objects;
 mod twins;
 mod unfetched;
 mod unindexed_purges;

@@ -101,6 +101,34 @@ async fn a_node_needs_the_buckets_settings_until_it_is_verified() -> Result<()> 
     without().await?.call("taking_over", "find_both_sides_served").await
 }
 
+/// What release 0.4 stores of a legacy bucket.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Attached(Vec<String>, Vec<(String, String)>, bool, bool);
+
+impl Record for Attached {
+    const TABLE: &'static str = "s3-attached";
+}
+
+#[tokio::test]
+async fn an_earlier_releases_verdict_is_withdrawn_while_the_server_is_on() -> Result<()> {
+    let (minio, site) = in_front_of_minio(1).await?;
+    site.call("taking_over", "write_to_both_sides").await?;
+    site.node.operator.migrate().await?;
+    let engine = SqliteEngine::open(site.node.data().join("metadata.sqlite"))?;
+    let metadata = Metadata::open(Arc::new(engine), 16).await?.0;
+    let key = tessera_metadata::Key::<Attached>::new(tessera_migration::HOME).with("weights");
+    let read = async || anyhow::Ok(metadata.get(&key).await?.context("no record")?.value);
+    let released = read().await?;
+    ensure!(released.2);
+    metadata.put(&key, &released).await?;
+    let _node =
+        Node::options().beside(&site.node).legacy_s3(&minio.url, "weights:1").start().await?;
+    lab_scenarios::eventually("it is withdrawn", async || Ok(!read().await?.2)).await?;
+    site.node.operator.run(&["migrate", "verify"]).await?;
+    ensure!(read().await?.2);
+    Ok(())
+}
+
 #[tokio::test]
 async fn verify_passes_after_writes_by_a_node_whose_clock_is_behind() -> Result<()> {
     let minio = Minio::start(&["weights"]).await?;

@@ -80,6 +80,7 @@ impl Wiring<'_> {
                     _ = tokio::join!(
                         migration.work_on(signal.clone()),
                         migration.queue_git_imports(),
+                        migration.withdraw_outdated_verdict(),
                         migration.watch_tokens()
                     )
                 };
