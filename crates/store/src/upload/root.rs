@@ -194,18 +194,19 @@ impl Secured {
                     return Ok(root);
                 }
                 Ok(None) => room.settle(false).await,
-                // Whether or not ours landed, the upload can be ordered just before an upload, a
-                // purge or a deletion that has happened since. Writing again would undo that purge.
+                // Whether or not ours landed, the upload can be ordered just before an upload or a purge
+                // that has happened since. Writing again would undo that purge. A rename or an undelete
+                // carries only the roots that are there, so the end of an incarnation proves nothing.
                 Err(error) if error.kind() == ErrorKind::OutcomeUnknown => {
                     let Ok((now, _)) = store.snapshot(file, None::<Key<Pin>>).await else {
                         return Err(error);
                     };
-                    if !now.is_deleted && now.versions() == seen {
+                    if now.versions() == seen {
                         return Err(error);
                     }
-                    return match (now.earlier.filter(|_| !now.is_deleted), origin) {
+                    return match (now.earlier, origin) {
                         (Some(now), _) if root.inline || !now.value.inline => Ok(now.value),
-                        (None, Origin::User | Origin::Draft) => Ok(root),
+                        (None, Origin::User | Origin::Draft) if !now.is_deleted => Ok(root),
                         _ => Err(error),
                     };
                 }

@@ -14,7 +14,7 @@ use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
 use tessera_metadata::{MemoryEngine, Metadata, Partition, Result};
 use tessera_objects::Objects;
 use tessera_runtime::ErrorKind;
-use tessera_store::{Settings, Store, WriteOptions};
+use tessera_store::{Retired, Settings, Store, WriteOptions};
 
 use crate::fixture::{MIB, claim, cold, noise, repository, write, write_as};
 
@@ -23,6 +23,8 @@ use crate::fixture::{MIB, claim, cold, noise, repository, write, write_as};
 pub(crate) struct LosesAReply {
     engine: MemoryEngine,
     pub(crate) meanwhile: Mutex<Option<BoxFuture<'static, ()>>>,
+    /// If this is set, that commit is lost too.
+    loses_the_commit: AtomicBool,
     /// While this is set, every write of a quota's record meets a conflict, after a second.
     pub(crate) quotas_conflict: AtomicBool,
     /// If this is set, the next scan takes five seconds.
@@ -62,7 +64,10 @@ impl Engine for LosesAReply {
             tokio::time::sleep(Duration::from_secs(1)).await;
             return Ok(Verdict::Conflict);
         }
-        let verdict = self.engine.commit(partition, change).await?;
+        let verdict = match changes_a_root && self.loses_the_commit.swap(false, Ordering::Relaxed) {
+            true => Verdict::Unknown,
+            false => self.engine.commit(partition, change).await?,
+        };
         let pins = self.engine.scan(partition, "pin/".into().."pin0".into(), 100).await?;
         self.pin_counts.lock().extend(changes_a_pin.then_some(pins.len()));
         let meanwhile = self.meanwhile.lock().take_if(|_| changes_a_root);
@@ -106,5 +111,20 @@ async fn an_upload_is_not_repeated_over_a_later_purge() {
 
         write_as(&store, id, claim(&file), WriteOptions::default(), &file).await.unwrap();
         assert!(store.root(id, &sha256).await.unwrap().is_none());
+    }
+}
+
+#[tokio::test]
+async fn an_upload_that_meets_the_end_of_its_repository_is_acknowledged_only_with_its_root() {
+    for (heir, is_lost) in
+        [None, Some(repository("b"))].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let ((engine, store), id, file) = (LosesAReply::store(), repository("a"), noise(1, MIB));
+        let (other_node, retired) = (cold(&store), Retired { heir, ..Retired::now() });
+        engine.loses_the_commit.store(is_lost, Ordering::Relaxed);
+        engine.plan(async move { other_node.metadata().put(&id.key(), &retired).await.unwrap() });
+
+        let outcome = write_as(&store, id, claim(&file), WriteOptions::default(), &file).await;
+        assert_eq!(outcome.is_ok(), !is_lost, "{outcome:?}");
     }
 }

@@ -1,6 +1,6 @@
 //! `tessera undelete`. The simulation has the races in full, and `ownership/` the restores.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lab_cluster::Node;
 use lab_driver::{Edit, Protocol};
 use lab_scenarios::files::{MIB, noise};
@@ -223,5 +223,37 @@ async fn a_purge_that_meets_a_stalled_rename_does_not_deny_the_repository() -> R
     let purge = site.client.request(Method::POST, &model.api("lfs-files/batch")).json(&files);
     assert_eq!(overtake(purging, purge.send(), stall).await?.0?.status(), 200);
     assert!(model.large_files().await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_undelete_keeps_listings_and_uploads_that_await_their_commit() -> Result<()> {
+    let site = Site::start().await?;
+    let model = site.model("model").await?;
+    let pushed = checkpoints(&model, 3).await?;
+    let (awaited, reverted) = (&pushed[0].pointer, &pushed[1].pointer);
+    model.large_files().await?;
+    ensure!(model.batch_upload(awaited).await?.is_none());
+    model.delete().await?;
+    site.undelete(&[]).await?;
+
+    model.commit("main", &[Edit::Large(PATH, reverted)]).await?;
+    let refusal = model.purge(&reverted.sha256).await.err();
+    assert_eq!(refusal.and_then(|it| it.status()), Some(409));
+    site.node.operator.run(&["prune", "ada/model", "--keep-last", "1"]).await?;
+    model.commit("main", &[Edit::Large("best.bin", awaited)]).await?;
+    assert_eq!(served(&model, &pushed).await?, [0, 1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_chunked_upload_that_a_deletion_overtakes_is_not_acknowledged() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, content) = (site.model("model").await?, lab_driver::Content::from(noise(1, MIB)));
+    let pointer = content.pointer().await;
+    let gate = site.node.gates.close("shard-before-roots")?;
+    let upload = model.upload(Protocol::Xet, "main", &pointer, &content);
+    let (uploaded, _) = overtake(gate, upload, async { Ok(model.delete().await?) }).await?;
+    ensure!(uploaded.is_err(), "an undelete would lack the file");
     Ok(())
 }
