@@ -4,6 +4,8 @@
 //! removal which arrives late cannot take the entry of a later block.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future;
 use tessera_chunking::Sha256;
@@ -31,10 +33,13 @@ impl BlockLog<'_> {
     }
 
     /// Removes a file's entries from every cell.
-    pub(crate) async fn remove(&self, sha256: Sha256) -> Result<(), ObjectsError> {
+    /// Returns whether it had any.
+    pub(crate) async fn remove(&self, sha256: Sha256) -> Result<bool, ObjectsError> {
+        let was_logged = &AtomicBool::new(false);
         let remove = |part: Markers| async move {
             for name in part.list().await? {
                 if file_in(&name) == Some(sha256) {
+                    was_logged.store(true, Relaxed);
                     part.remove(&name).await?;
                 }
             }
@@ -45,7 +50,7 @@ impl BlockLog<'_> {
             let outcomes = future::join_all(self.log().parts().into_iter().map(remove)).await;
             outcomes.into_iter().collect::<Result<(), ObjectsError>>()?;
         }
-        Ok(())
+        Ok(was_logged.load(Relaxed))
     }
 
     /// Blocks every logged file in a store that is being restored. Returns how many were not yet.

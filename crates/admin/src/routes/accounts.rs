@@ -169,11 +169,27 @@ pub(super) async fn is_in_use_here(admin: &Admin, name: &str) -> Result<bool> {
         || admin.accounts.has_adopted_token(name).await?)
 }
 
+/// Refuses a name that is nobody's, and says which `listing` has the right ones.
+pub(super) async fn require_known(admin: &Admin, name: &str, listing: &str) -> Result<()> {
+    if admin.accounts.is_shared_name(name).await? || is_in_use_here(admin, name).await? {
+        return Ok(());
+    }
+    let problem = format!("there is no user or organisation called {name}: see {listing}");
+    Err(Error::new(ErrorKind::NotFound, problem))
+}
+
 async fn remove(
     State(admin): State<Admin>,
     Path((organisation, user)): Path<(String, String)>,
     Query(Leaving { done_on_the_hub }): Query<Leaving>,
 ) -> Result<Json<()>> {
+    // A legacy hub that is on may have members and organisations of which nothing is known here.
+    let is_ours =
+        admin.accounts.account(&organisation).await?.is_some_and(|it| it.is_local(&organisation));
+    if is_ours || !Attachment::is_needed(admin.store.metadata()).await? {
+        require_known(&admin, &organisation, "`tessera org list`").await?;
+        require_known(&admin, &user, "`tessera org list`").await?;
+    }
     let removal = admin.accounts.remove_member(&organisation, &user);
     Ok(Json(narrow(&admin, (&organisation, &user), None, done_on_the_hub, removal).await?))
 }

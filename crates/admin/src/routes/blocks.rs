@@ -71,9 +71,16 @@ async fn add(
 async fn remove(State(admin): State<Admin>, Path(sha256): Path<String>) -> Result<Json<()>> {
     let sha256 = file(&sha256)?;
     // In this order, a block that is added meanwhile cannot stand without its entry.
-    let unlogged = BlockLog(&admin.store).remove(sha256).await;
-    Blocklist(admin.store.metadata()).set(sha256, None).await?;
-    unlogged.map(Json).map_err(|cause| {
+    let was_logged = BlockLog(&admin.store).remove(sha256).await;
+    let blocklist = Blocklist(admin.store.metadata());
+    if matches!(was_logged, Ok(false))
+        && blocklist.all().await?.iter().all(|it| it.0.sha256 != sha256)
+    {
+        let problem = format!("{sha256} is not blocked: see `tessera block list`");
+        return Err(Error::new(ErrorKind::NotFound, problem));
+    }
+    blocklist.set(sha256, None).await?;
+    was_logged.map(|_| Json(())).map_err(|cause| {
         let fix = format!(
             "the block is lifted, but a cell may still log it ({cause}), so a restore would bring \
              it back; remove it again"

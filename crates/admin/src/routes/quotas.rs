@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_runtime::Timestamp;
 
+use super::accounts::require_known;
 use crate::{Admin, Result};
 
 /// What an account stores, and what it may.
@@ -63,5 +64,8 @@ async fn set(
 }
 
 async fn remove(State(admin): State<Admin>, Path(account): Path<String>) -> Result<Json<()>> {
+    if admin.store.quotas().await?.iter().all(|quota| quota.account != account) {
+        require_known(&admin, &account, "`tessera quota list`").await?;
+    }
     Ok(Json(admin.store.set_quota(&account, None).await?))
 }

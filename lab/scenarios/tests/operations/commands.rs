@@ -150,3 +150,25 @@ async fn the_containers_defaults_give_way_to_a_configuration_file() -> Result<()
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_removal_that_names_nothing_fails_as_not_found() -> Result<()> {
+    let node = Node::start().await?;
+    let (operator, file) = (&node.operator, "1".repeat(64));
+    operator.run(&["org", "add", "acme", "bob"]).await?;
+    for words in [
+        &["org", "remove", "acme", "bbo"][..],
+        &["org", "remove", "amce", "bob"],
+        &["quota", "remove", "bbo"],
+        &["block", "remove", &file],
+    ] {
+        assert_eq!(failure(operator.command(words)?).await?.0, Some(3), "{words:?}");
+    }
+    for _ in 0..2 {
+        operator.run(&["org", "remove", "acme", "bob"]).await?;
+        operator.run(&["quota", "remove", "bob"]).await?;
+    }
+    let empty = failure(operator.command(&["migrate", "import-tokens", "/dev/null"])?).await?;
+    assert!(empty.1.to_string().contains("names no token"), "{empty:?}");
+    Ok(())
+}

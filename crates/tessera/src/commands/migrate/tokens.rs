@@ -71,6 +71,9 @@ pub(super) async fn import(
         }
         tokens.push(token);
     }
+    if tokens.is_empty() {
+        return Err(wrong("it names no token. Nothing was imported".to_owned()));
+    }
     for batch in tokens.chunks(TOKENS_PER_REQUEST) {
         operator
             .post::<()>("/api/migration/tokens", &ImportedTokens { tokens: batch.to_vec() })
