@@ -7,6 +7,8 @@
 //! Invariant (fresh): such a client may resume only if every download of that path which any client
 //! of its kind has ever begun was of the content that the path has now. A partial file can wait on a
 //! user's disk for any time, so the record never expires.
+//!
+//! A restore forgets some of these records. After one, the client must also have begun since then.
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
@@ -31,7 +33,7 @@ impl Record for Downloaded {
 /// One request for a path on a branch or tag.
 #[derive(Clone, Copy, Debug)]
 pub struct Download<'a> {
-    /// The repository.
+    /// The repository, as the URL names it.
     pub name: &'a RepositoryName,
     /// The branch or tag, as the client spelled it.
     pub revision: &'a str,
@@ -39,6 +41,8 @@ pub struct Download<'a> {
     pub path: &'a str,
     /// Names the clients that may continue each other's partial files.
     pub kind_of_client: &'a str,
+    /// Tells this client from others of its kind, where that is worth a record for each.
+    pub client: &'a str,
     /// What the path holds now.
     pub content: BlobId,
     /// Whether it asks for the rest of a file.
@@ -51,8 +55,25 @@ impl Catalog {
     /// been of other content. A download from the start of a file costs a read only the first time
     /// that this node sees that content at that path.
     pub async fn record_download(&self, download: Download<'_>) -> Result<bool> {
-        let Download { name, revision, path, kind_of_client, content, resumes } = download;
-        let place = Sha256::of(format!("{name}\0{revision}\0{path}\0{kind_of_client}").as_bytes());
+        let Download { name, revision, path, kind_of_client, client, .. } = download;
+        let (place, epoch) = (
+            format!("{name}\0{revision}\0{path}\0{kind_of_client}"),
+            self.store.objects().owner().epoch,
+        );
+        Ok(self.record_at(&place, download, false).await?
+            || epoch != 0
+                && self.record_at(&format!("{place}\0{epoch}\0{client}"), download, true).await?)
+    }
+
+    /// With `needs_start`, a resume may also be of other content if nothing is recorded at `place`.
+    async fn record_at(
+        &self,
+        place: &str,
+        download: Download<'_>,
+        needs_start: bool,
+    ) -> Result<bool> {
+        let Download { name, content, resumes, .. } = download;
+        let place = Sha256::of(place.as_bytes());
         match self.memory.downloaded.get(&place) {
             Some(Downloaded::Several) => return Ok(resumes),
             // Another node may have handed out other content since, which only a resume must know.
@@ -66,6 +87,7 @@ impl Catalog {
             let seen = self.metadata.get(&key).await?;
             let (before, version) = seen.map(|seen| (seen.value, seen.version)).unzip();
             let after = match before {
+                None if resumes && needs_start => return Ok(true),
                 Some(before) if before != Downloaded::One(content) => Downloaded::Several,
                 _ => Downloaded::One(content),
             };

@@ -12,6 +12,7 @@ use axum::response::{IntoResponse, Response};
 use tessera_hub::{Kind, RepositoryName};
 
 use crate::Shared;
+use crate::compat::resume::check_redirected;
 use crate::error::{Result, SHA256_FORMAT};
 use crate::fallback::Elsewhere;
 use crate::request::{BaseUrl, Target, shown_token};
@@ -66,7 +67,15 @@ pub(crate) async fn redirect(
     let target = Target::from_request_parts(&mut head, &gateway).await?;
     let caller = gateway.hub.authenticate(shown_token(&head.headers).as_deref()).await?;
     match gateway.hub.new_name(&caller, &target.name).await? {
-        Some(new) => redirect_to(&gateway, &mut head, owner_at..owner_at + 2, &new).await,
+        Some(new) => {
+            if route.as_str().contains("/resolve/")
+                && let check = check_redirected((&gateway.hub, &caller), &head, &target, &new)
+                && let Some(refusal) = Box::pin(check).await?
+            {
+                return Ok(refusal);
+            }
+            redirect_to(&gateway, &mut head, owner_at..owner_at + 2, &new).await
+        }
         None => Ok(redirect_ownerless(&gateway, &mut head).await?.unwrap_or(response)),
     }
 }

@@ -62,6 +62,7 @@ pub(super) async fn resolve(
         method: &method,
         headers: &headers,
         target,
+        asked_name: name,
         resolved: &resolved,
     };
     let cookies = match request.check().await? {

@@ -8,11 +8,12 @@
 //! its cookies show that it holds the start of this content, or it can have been given no other.
 
 use axum::http::header::{CONNECTION, IF_MATCH, IF_RANGE};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tessera_catalog::{CommitId, Download};
+use tessera_catalog::{CommitId, Download, RepositoryName};
 use tessera_http::Extent;
-use tessera_hub::{Caller, Hub, Resolved, hold};
+use tessera_hub::{Caller, Hub, Resolved, hold, leaves_doubt};
 use tessera_runtime::ErrorKind;
 
 use super::client::Client;
@@ -36,6 +37,8 @@ pub(crate) struct ResolveRequest<'a> {
     pub(crate) method: &'a Method,
     pub(crate) headers: &'a HeaderMap,
     pub(crate) target: &'a Target,
+    /// The repository's name in the client's URL. It differs from the target's if that is redirected.
+    pub(crate) asked_name: &'a RepositoryName,
     pub(crate) resolved: &'a Resolved,
 }
 
@@ -108,7 +111,7 @@ impl ResolveRequest<'_> {
         let is_unconditional_resume = extent == Extent::Rest && !self.names_its_version();
         let has_matching_head = named.is_some() && !jar.is_full(Note::Given);
         let is_unknown = is_unconditional_resume && given.is_none() && !has_matching_head;
-        if self.record(revision, "library", is_unknown).await?
+        if self.record(revision, ("library", ""), is_unknown).await?
             || is_unconditional_resume && given == Some(false)
         {
             return Err(may_mix(Client::Library));
@@ -146,7 +149,9 @@ impl ResolveRequest<'_> {
             (_, Extent::Closed) => return Ok(Verdict::Serve { cookies: Vec::new() }),
         };
         let is_unconditional_resume = resumes && !self.names_its_version();
-        if self.record(revision, "tool", is_unconditional_resume).await?
+        if self
+            .record(revision, ("tool", &caller.token_id().to_string()), is_unconditional_resume)
+            .await?
             || is_unconditional_resume && hub.was_overwritten(caller, name, path, resolved).await?
         {
             return Err(may_mix(tool));
@@ -161,15 +166,48 @@ impl ResolveRequest<'_> {
     }
 
     /// Returns whether it resumes, and clients of its kind have been given other content here.
-    async fn record(&self, revision: &str, kind_of_client: &str, resumes: bool) -> Result<bool> {
-        let (Target { name, path, .. }, content) = (self.target, self.resolved.file.blob);
-        let download = Download { name, revision, path, kind_of_client, content, resumes };
+    async fn record(
+        &self,
+        revision: &str,
+        (kind_of_client, client): (&str, &str),
+        resumes: bool,
+    ) -> Result<bool> {
+        let (name, path, content) = (self.asked_name, &*self.target.path, self.resolved.file.blob);
+        let download = Download { name, revision, path, kind_of_client, client, content, resumes };
         match hold(|| self.hub.catalog().record_download(download)).await {
             // Reads go on while metadata is full, but nothing is then known of earlier downloads.
             Err(error) if error.kind() == ErrorKind::Full => Ok(resumes),
             recorded => Ok(recorded?),
         }
     }
+}
+
+/// Judges a tool's request for a file under an `old` name, before it is redirected to the `new` one. The tool
+/// will come back to the old URL, whatever that leads to by then. Returns the refusal, if there is one.
+pub(crate) async fn check_redirected(
+    (hub, caller): (&Hub, &Caller),
+    Parts { method, headers, .. }: &Parts,
+    old: &Target,
+    new: &RepositoryName,
+) -> Result<Option<Response>> {
+    // The library is judged by its cookies. Readers can make up other spellings, which get no records.
+    if Client::of(headers).is_none_or(|it| it == Client::Library)
+        || hold(|| hub.catalog().lookup(&old.name)).await?.is_none()
+    {
+        return Ok(None);
+    }
+    let target =
+        Target { name: new.clone(), revision: old.revision.clone(), path: old.path.clone() };
+    let resolved = match hub.resolve(caller, new, &old.revision, &old.path).await {
+        Err(error) if !leaves_doubt(&error) => return Ok(None),
+        resolved => resolved?,
+    };
+    let (target, asked_name, resolved) = (&target, &old.name, &resolved);
+    let request = ResolveRequest { hub, caller, method, headers, target, asked_name, resolved };
+    Ok(match request.check().await? {
+        Verdict::Serve { .. } => None,
+        Verdict::Refuse(refusal) => Some(refusal),
+    })
 }
 
 /// The name under which downloads at `revision` are recorded, unless it can only mean `commit`.
@@ -200,7 +238,7 @@ fn may_mix(client: Client) -> Error {
              range an end"
         }
     };
-    let problem = "this file was overwritten, and the part that you have may be of another version";
+    let problem = "this file was overwritten or restored, and the part that you have may be of another version";
     Error::new(StatusCode::PRECONDITION_FAILED, format!("{problem}: {way_out}"))
 }
 
