@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{Error as MetadataError, Record, Transaction, backup};
 use tessera_runtime::phase::{Phase, timed};
-use tessera_store::{RepositoryId, Retired};
+use tessera_store::{RepositoryId, Retired, Retirement};
 use tokio::time::sleep;
 
 use crate::{Authority, Catalog, Pending, Repository, RepositoryName, RepositoryRecord, Result};
@@ -109,8 +109,8 @@ impl Catalog {
 
     /// What an incarnation has become by one rename or more, unless that has been deleted.
     pub async fn renamed_to(&self, mut id: RepositoryId) -> Result<Option<Repository>> {
-        while let Some(retired) = self.metadata.get(&id.key::<Retired>()).await?
-            && let Some(heir) = retired.value.heir
+        while let Some(Retirement::Fenced(heir) | Retirement::Renamed(heir)) =
+            self.store.retirement(id).await?
         {
             match self.find(heir).await? {
                 None => id = heir,

@@ -5,24 +5,15 @@
 //! Invariant (saved): the copy is named on condition of the name's tombstone, and of the mark that the
 //! collector removes before it clears anything. So the name has not been used since, and the copy is whole.
 
-use serde::{Deserialize, Serialize};
-use tessera_metadata::{Error as MetadataError, Fate, Record, Transaction, Version};
+use tessera_metadata::{Error as MetadataError, Fate, Transaction, Version};
 use tessera_runtime::{Timestamp, fault};
-use tessera_store::{CanBeUndeleted, RepositoryId, Retired};
+use tessera_store::{CanBeUndeleted, RepositoryId, Retired, Retirement, UndeletedAs};
 
 use crate::rename::Inherited;
 use crate::{
     Catalog, Error, MAX_ATTEMPTS, Pending, Ref, Repository, RepositoryName, RepositoryRecord,
     Result, TagMessage,
 };
-
-/// Leads from a deleted incarnation to the one as which it came back. It is never cleared.
-#[derive(Serialize, Deserialize)]
-struct UndeletedAs(RepositoryId);
-
-impl Record for UndeletedAs {
-    const TABLE: &'static str = tessera_metadata::table!("undeleted-as", WithRepository(Unmanaged));
-}
 
 /// A deleted repository that could be brought back when it was read.
 pub struct Deleted {
@@ -102,7 +93,8 @@ impl Catalog {
             }
             let keys = (id.key::<Retired>(), id.key::<UndeletedAs>(), id.key::<CanBeUndeleted>());
             let (retired, undeleted, mark) = self.metadata.get_together(keys).await?;
-            match retired.and_then(|it| it.value.heir).or(undeleted.map(|it| it.value.0)) {
+            let undeleted = undeleted.map(|it| it.value);
+            match retired.and_then(|it| Retirement::of(&it.value, undeleted.as_ref()).successor()) {
                 Some(next) => id = next,
                 None => return Ok(found.filter(|_| mark.is_some())),
             }

@@ -267,10 +267,11 @@ impl FileEvents {
         else {
             return Standing::No;
         };
-        let is_asked = self.requests.get(&id).into_iter().flatten().any(|(_, removal)| {
-            matches!(removal.what, Removed::Repository | Removed::LegacyRepository)
-        });
-        let heirs = self.heirs.get(&id).into_iter().flatten().filter(|it| it.1 >= deletion.epoch);
+        let requests = self.requests.get(&id).into_iter().flatten();
+        let asked = requests.filter(|it| it.1.what.is_a_deletion()).map(|it| it.0.epoch).max();
+        // Release 0.4 logged an undone deletion again in later epochs, so only a request dates it.
+        let (is_asked, epoch) = (asked.is_some(), asked.unwrap_or(deletion.epoch));
+        let heirs = self.heirs.get(&id).into_iter().flatten().filter(|it| it.1 >= epoch);
         // A later store may have repeated the deletion under an earlier name, and then undone it.
         let first = self.first(id);
         let last_deletion = self.deleted.get(&first).map_or(0, |it| it.epoch);

@@ -27,7 +27,7 @@ pub struct Forgotten {
     pub on_the_hub: Option<(RepositoryName, String)>,
     /// The files to purge, in order.
     pub purged: Vec<Sha256>,
-    /// Those to prune.
+    /// Those to prune, in order.
     pub pruned: Vec<Sha256>,
     /// Purged files that the records never had. With a tombstone, an upload of one is logged as a return,
     /// which a restore of a later backup must know of.
@@ -38,6 +38,9 @@ pub struct Forgotten {
     pub outlives_on_the_hub: bool,
     /// Those of `purged` that may have come back.
     pub doubtful_files: Vec<Sha256>,
+    /// Those of `purged` that a ref's head has, and for which no request is logged. Before format level
+    /// five, a prune was logged in that way too.
+    pub current_and_unasked: Vec<Sha256>,
     /// Whether it may have been undeleted.
     pub is_deletion_doubtful: bool,
     /// The requests that the audit log lacks, and when each was made.
@@ -143,12 +146,12 @@ impl Collector {
         let is_switched = found.ours.as_ref().is_some_and(|it| it.authority.is_switched());
         let is_the_hubs = !is_switched && found.on_the_hub.is_some() && !is_retired;
         if is_switched || is_the_hubs {
-            self.find_purges(fates, (id, is_switched), &mut found).await?;
+            // A restore brings a bucket and its keys back, as it does any older version.
+            let is_bucket = metadata.get(&id.key::<Counted>()).await?.is_some();
+            self.find_purges(fates, (id, is_switched, is_bucket), &mut found).await?;
             // The collector also logs the ends of copies, which nobody has asked for.
-            let is_asked = requests
-                .iter()
-                .any(|(_, it)| matches!(it.what, Removed::Repository | Removed::LegacyRepository));
-            let deletion = if is_switched && !is_retired || is_asked {
+            let is_asked = requests.iter().any(|(_, it)| it.what.is_a_deletion());
+            let deletion = if !is_bucket && (is_switched && !is_retired || is_asked) {
                 fates.deletion_of(id)
             } else {
                 Standing::No
@@ -165,13 +168,12 @@ impl Collector {
     async fn find_purges(
         &self,
         fates: &FileEvents,
-        (id, is_switched): (RepositoryId, bool),
+        (id, is_switched, is_bucket): (RepositoryId, bool, bool),
         found: &mut Forgotten,
     ) -> Result<()> {
-        // A bucket's files go with their keys, which a restore brings back as it does any older version.
-        let is_bucket = self.store.metadata().get(&id.key::<Counted>()).await?.is_some();
         let pasts = Vec::from_iter(fates.pasts_in(id));
         let (logged_as, id) = (id, found.ours.as_ref().map_or(id, |it| it.id));
+        let mut unasked = BTreeSet::new();
         for batch in pasts.chunks(MAX_OPERATIONS) {
             let files = Vec::from_iter(batch.iter().map(|it| it.0));
             let (roots, gone) =
@@ -208,15 +210,20 @@ impl Collector {
                     && !may_be_back
                 {
                     if stands(pruned) { &mut found.pruned } else { &mut found.purged }.push(sha256);
+                    unasked.extend((!stands(pruned)).then_some(sha256));
                 }
             }
         }
         // The commits that outdated a file may be forgotten too, so that it is a current one again.
-        if !found.pruned.is_empty() {
+        if !found.pruned.is_empty() || !unasked.is_empty() {
             let mut outdated = BTreeSet::from_iter(found.pruned.drain(..));
             for (_, head) in self.catalog.refs(id).await? {
-                let files = self.catalog.tree(id, head.tree).files("", "", usize::MAX).await?;
-                files.iter().for_each(|(_, file)| _ = outdated.remove(&file.sha256));
+                for (_, file) in self.catalog.tree(id, head.tree).files("", "", usize::MAX).await? {
+                    outdated.remove(&file.sha256);
+                    found
+                        .current_and_unasked
+                        .extend(unasked.take(&file.sha256).filter(|_| file.lfs));
+                }
             }
             found.pruned.extend(outdated);
         }

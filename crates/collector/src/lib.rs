@@ -49,6 +49,7 @@ mod trash;
 mod undeletable;
 mod undone_purges;
 mod unreadable;
+mod unrepeated;
 mod worker;
 
 use std::sync::Arc;

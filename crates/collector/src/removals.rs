@@ -3,15 +3,19 @@
 //!
 //! A request logs its own removal, but its node may die first, and a key's last file has no entry. Clocks
 //! choose which records are new. If one is passed over, a restore asks the operator about that file.
+//!
+//! Invariant (saved): a removal that was undone is never logged again, since a later epoch would put it
+//! after its undoing (`models/undone_removals.pml`).
 
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Partition, Record};
+use tessera_metadata::{Key, Partition, Record, Versioned};
 use tessera_runtime::Timestamp;
-use tessera_store::{Dropped, FileEvent, FileId, PurgeKind, Purged, Retired};
+use tessera_store::{Dropped, FileEvent, FileId, Purged, Retired, Retirement, UndeletedAs};
 
 use crate::Result;
 use crate::references::repository_of;
@@ -69,27 +73,39 @@ impl Run<'_> {
     /// These tables are thin, so a call reads hundreds of partitions, and there is nothing to share.
     async fn removals_since(&self, until: Option<Timestamp>) -> Result<Vec<FileEvent>> {
         let is_new = |at: Timestamp| until.is_none_or(|until| at.age() <= until.age() + SLACK);
-        let mut events = Vec::new();
+        let undeleted = self.metadata().scan_table::<UndeletedAs>();
+        let undeleted: HashMap<_, _> =
+            undeleted.map_ok(|(key, it)| (repository_of(&key), it.value)).try_collect().await?;
+        let (mut events, mut succeeded) = (Vec::new(), HashSet::new());
+        let mut deletions = self.metadata().scan_table::<Retired>();
+        while let Some((key, Versioned { value: retired, .. })) = deletions.try_next().await? {
+            let id = repository_of(&key);
+            let retirement = Retirement::of(&retired, undeleted.get(&id));
+            let event = match retirement {
+                Retirement::Deleted => Some(FileEvent::Deleted(id)),
+                Retirement::Renamed(heir) => Some(FileEvent::Renamed(id, heir)),
+                // A restore would purge a copy's files, and so keep them from being copied again.
+                Retirement::Dropped | Retirement::Fenced(_) | Retirement::Undeleted(_) => None,
+            };
+            events.extend(event.filter(|_| is_new(retired.at)));
+            if matches!(retirement, Retirement::Renamed(_) | Retirement::Undeleted(_))
+                && !retired.cleared
+            {
+                succeeded.insert(id);
+            }
+        }
         let mut purges = self.metadata().scan_table::<Purged>();
         while let Some((key, purged)) = purges.try_next().await? {
             let file = FileId { repository: repository_of(&key), sha256: Purged::file_in(&key) };
-            let Purged { at, kind } = purged.value;
-            let event =
-                if kind == PurgeKind::Prune { FileEvent::Pruned } else { FileEvent::Purged };
-            events.extend(is_new(at).then_some(event(file, at)));
+            // The successor has its own tombstone, unless the file has come back there.
+            if is_new(purged.value.at) && !succeeded.contains(&file.repository) {
+                events.push(FileEvent::of_tombstone(file, purged.value));
+            }
         }
         let mut drops = self.metadata().scan_table::<Dropped>();
         while let Some((_, dropped)) = drops.try_next().await? {
             let Dropped { file, at } = dropped.value;
             events.extend(is_new(at).then_some(FileEvent::Purged(file, at)));
-        }
-        let mut deletions = self.metadata().scan_table::<Retired>();
-        while let Some((key, retired)) = deletions.try_next().await? {
-            let Retired { at, heir, is_fence, was_a_copy, .. } = retired.value;
-            let id = repository_of(&key);
-            let event = heir.map_or(FileEvent::Deleted(id), |heir| FileEvent::Renamed(id, heir));
-            // A restore would purge a copy's files, and so keep them from being copied again.
-            events.extend((is_new(at) && !was_a_copy && !is_fence).then_some(event));
         }
         Ok(events)
     }

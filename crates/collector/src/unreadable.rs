@@ -49,7 +49,7 @@ pub struct Unreadable {
     /// The files that have been purged or deleted since, and are whole.
     revived: Vec<FileId>,
     /// Those of `removed` that a prune took.
-    pruned: HashSet<FileId>,
+    pub(crate) pruned: HashSet<FileId>,
     removed_keys: BTreeMap<RepositoryId, Vec<String>>,
     damaged_packs: BTreeSet<Hash>,
     damaged_roots: Vec<Key<Root>>,
@@ -227,7 +227,7 @@ impl Collector {
         Ok(self.catalog.name_of(id).await?.map_or_else(|| id.to_string(), |name| name.to_string()))
     }
 
-    async fn name_files(
+    pub(crate) async fn name_files(
         &self,
         id: RepositoryId,
         files: BTreeMap<Sha256, String>,

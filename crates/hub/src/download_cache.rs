@@ -458,7 +458,9 @@ impl Hub {
     ) -> Result<(FileLocation, bool), tessera_catalog::Error> {
         let (repository, sighting) = (file.repository, self.served.now());
         fault::gate("download-before-recheck").await;
+        // A URL may be of a repository that a restore has forgotten, and a split may have moved its name.
         let name_key = public.map(|name| self.catalog.name_key(name));
+        let name_key = name_key.filter(|key| key.partition() == repository.partition());
         let keys = (file_keys(file), name_key, Remains::key(repository, &file.sha256));
         let ((mut records, named, remains), board) =
             self.store.metadata().get_together((keys, memo_key(file))).await?;

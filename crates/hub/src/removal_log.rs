@@ -8,7 +8,7 @@ use tessera_accounts::Caller;
 use tessera_catalog::Repository;
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
-use tessera_store::{Error as StoreError, FileEvent, Purged, Removal, Removed, Retired};
+use tessera_store::{Error as StoreError, FileEvent, Purged, Removal, Removed, Retirement};
 
 use crate::{Error, Hub, Result, hold};
 
@@ -57,10 +57,9 @@ impl Hub {
         let mut events = vec![FileEvent::Removed(removal.into())];
         // A backup may have it under an earlier name, and the node that renamed it may have died.
         for old in hold(|| self.catalog.ids_so_far(repository.id)).await? {
-            let key = old.key::<Retired>();
-            let retired = hold(|| self.store.metadata().get(&key).err_into::<StoreError>()).await?;
-            let heir = retired.filter(|it| !it.value.is_fence).and_then(|it| it.value.heir);
-            events.extend(heir.map(|heir| FileEvent::Renamed(old, heir)));
+            if let Some(Retirement::Renamed(heir)) = hold(|| self.store.retirement(old)).await? {
+                events.push(FileEvent::Renamed(old, heir));
+            }
         }
         self.log_effect(&events).await
     }

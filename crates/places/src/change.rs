@@ -7,16 +7,17 @@
 //! Writes wait from the closing to the publishing. If a change is interrupted, the next one ends that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::SeqCst;
 
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_objects::{Error, Result};
-use tessera_runtime::fault;
+use tessera_runtime::{fault, random};
 use tokio::time::timeout;
 
 use crate::copies::{ENTRIES_AT_ONCE, Latest, Listing, merge, unexpected};
 use crate::list::can_be_places;
-use crate::protocol::{Call, Outcome, Standing};
+use crate::protocol::{Call, Outcome, Standing, Version};
 use crate::quorum::{Answer, Attempt, Failure, GRACE, View, believed, gather, unavailable};
 use crate::sweep::FORGOTTEN_AT_ONCE;
 use crate::{COPIES, Member, PlaceList, PlacesBucket};
@@ -34,7 +35,28 @@ impl PlacesBucket {
     /// The same, when over two places are lost for good. It keeps what the others have, so it may lose
     /// acknowledged writes and deletions. Only an operator can know that the lost ones will not be written to.
     pub async fn salvage(&self, members: Vec<Member>) -> Result<PlaceList> {
+        self.0.accepts_loss.store(false, SeqCst);
         self.change_with(members, true).await
+    }
+
+    /// Until [`Self::salvage`], reads give what that would keep. Nothing is changed.
+    pub fn preview_salvage(&self) {
+        self.0.accepts_loss.store(true, SeqCst);
+    }
+
+    /// Fails if these disks would not let this handle remove an entry. Nothing is changed.
+    pub async fn prove_right_to_remove(&self, disks: &[Member]) -> Result<()> {
+        let view = &self.view();
+        let absent = ("markers/room/none".to_owned(), Version { counter: 0, random: random() });
+        let calls = disks.iter().map(|it| self.call(view, it, Call::Forget(vec![absent.clone()])));
+        let mut denials = Vec::new();
+        for outcome in join_all(Vec::from_iter(calls)).await {
+            if let Err(Failure::Error(denial @ Error::Misconfigured { .. })) = outcome {
+                denials.push(denial);
+            }
+        }
+        let are_enough = disks.len() - denials.len() >= COPIES;
+        denials.pop().filter(|_| !are_enough).map_or(Ok(()), Err)
     }
 
     async fn change_with(&self, members: Vec<Member>, accepts_loss: bool) -> Result<PlaceList> {

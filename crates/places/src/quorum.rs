@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -43,6 +45,8 @@ pub(crate) struct Shared {
     pub(crate) directory: Arc<dyn Directory>,
     /// Whether etcd is lost, so that no disk can prove its age.
     is_restoring: bool,
+    /// Whether a read goes by whichever places answer, however few.
+    pub(crate) accepts_loss: AtomicBool,
     known: Mutex<Known>,
     under_way: Mutex<BTreeMap<String, Arc<Semaphore>>>,
     /// The disks for which a restore has waited in vain, and waits no more until they answer.
@@ -192,8 +196,8 @@ impl PlacesBucket {
     }
 
     fn open(directory: Arc<dyn Directory>, is_restoring: bool) -> Self {
-        let (known, under_way, silent) = Default::default();
-        Self(Arc::new(Shared { directory, is_restoring, known, under_way, silent }))
+        let (accepts_loss, known, under_way, silent) = Default::default();
+        Self(Arc::new(Shared { directory, is_restoring, accepts_loss, known, under_way, silent }))
     }
 
     /// The latest list that the directory or any place knows of.
@@ -383,7 +387,7 @@ impl PlacesBucket {
         F: Future<Output = Attempt<Answer<T>>>,
     {
         let list = view.list.as_ref().expect("there is no attempt without a list");
-        let needed = list.to_meet_every_write();
+        let needed = if self.0.accepts_loss.load(SeqCst) { 0 } else { list.to_meet_every_write() };
         let grace = |answers: &[Answer<T>]| match believed(answers) {
             count if count < needed => None,
             _ if self.0.is_restoring => Some(self.grace_in_restore(list, answers)),

@@ -161,7 +161,10 @@ impl Visit {
             found = Some(found.filter(|it| link.is_of(it)).ok_or_else(|| self.not_found())?);
         } else if let Some(of) = &found {
             self.is_hidden = self.may_not_see(of).await?;
-            if self.is_hidden && of.authority.is_switched() {
+            // The hub does not know that a repository was hidden after a switch which a restore has undone.
+            if self.is_hidden
+                && (of.authority.is_switched() || self.site.hub.catalog().keeps_private(of))
+            {
                 return self.answer_as_missing(of, body).await;
             }
             if self.is_hidden

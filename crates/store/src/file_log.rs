@@ -23,7 +23,7 @@ use tessera_runtime::{Timestamp, now_or_later, random};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::read::whole::ATTEMPTS;
-use crate::{FileHashAlias, FileId, Purged, RepositoryId, Result, Root, Store};
+use crate::{FileHashAlias, FileId, PurgeKind, Purged, RepositoryId, Result, Root, Store};
 
 /// After this long, an entry is also sent to the next cell.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -94,6 +94,13 @@ pub enum Removed {
     LegacyRepository,
 }
 
+impl Removed {
+    /// Whether a whole repository went.
+    pub fn is_a_deletion(&self) -> bool {
+        matches!(self, Self::Repository | Self::LegacyRepository)
+    }
+}
+
 /// All that the file log holds.
 #[derive(Default)]
 pub struct LoggedEvents {
@@ -106,6 +113,11 @@ pub struct LoggedEvents {
 impl FileEvent {
     /// So many make an entry of about three megabytes.
     pub const PER_ENTRY: usize = 50_000;
+
+    /// What a tombstone says.
+    pub fn of_tombstone(file: FileId, Purged { at, kind }: Purged) -> Self {
+        if kind == PurgeKind::Prune { Self::Pruned(file, at) } else { Self::Purged(file, at) }
+    }
 
     /// The incarnation to which it happened.
     pub fn subject(&mut self) -> &mut RepositoryId {
@@ -277,12 +289,14 @@ impl Store {
     pub async fn log_undelete(&self, deleted: RepositoryId, heir: RepositoryId) -> Result<()> {
         let purges = self.metadata().scan_all(heir.key::<Purged>()).map_ok(|(key, purged)| {
             let file = FileId { repository: heir, sha256: Purged::file_in(&key) };
-            FileEvent::Purged(file, purged.value.at)
+            FileEvent::of_tombstone(file, purged.value)
         });
         for entry in purges.try_collect::<Vec<_>>().await?.chunks(FileEvent::PER_ENTRY) {
             self.log_file_events(entry).await?;
         }
-        Ok(self.log_entry(&[FileEvent::Undeleted(deleted, heir)], LASTING).await?)
+        // The deletion's own node may have died, and the collector passes over one that was undone.
+        let events = [FileEvent::Deleted(deleted), FileEvent::Undeleted(deleted, heir)];
+        Ok(self.log_entry(&events, LASTING).await?)
     }
 
     /// Gives a file a root from the log. It takes no pin, so only a restore may call it, before any

@@ -87,7 +87,7 @@ pub use quota::{Quota, ReadTenures, RepositoryOwner, Reservation};
 pub use read::{ColdReader, Form, Locations, PackReader, UnreadablePack};
 pub use recent::Recent;
 pub use remains::{CanBeUndeleted, Remains};
-pub use repository::{RepositoryId, Retired};
+pub use repository::{RepositoryId, Retired, Retirement, UndeletedAs};
 pub use root::Root;
 pub use rooting::Rooting;
 pub use settings::Settings;

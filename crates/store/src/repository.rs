@@ -106,8 +106,59 @@ impl Record for Retired {
     const TABLE: &'static str = tessera_metadata::table!("retired", WithRepository(Unmanaged));
 }
 
+/// Leads from a deleted incarnation to the one as which it came back. It is never cleared.
+#[derive(Serialize, Deserialize)]
+pub struct UndeletedAs(pub RepositoryId);
+
+impl Record for UndeletedAs {
+    const TABLE: &'static str = tessera_metadata::table!("undeleted-as", WithRepository(Unmanaged));
+}
+
+/// What has become of a [`Retired`] incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retirement {
+    /// It is being renamed to this one, which may yet be called off.
+    Fenced(RepositoryId),
+    /// It lives on as this one, under another name.
+    Renamed(RepositoryId),
+    /// It was deleted, and has come back as this one.
+    Undeleted(RepositoryId),
+    /// It was deleted, and has not come back.
+    Deleted,
+    /// It was only our copy of a legacy repository.
+    Dropped,
+}
+
+impl Retirement {
+    /// By these two records of one incarnation.
+    pub fn of(retired: &Retired, undeleted: Option<&UndeletedAs>) -> Self {
+        match (retired.heir, undeleted) {
+            (Some(heir), _) if retired.is_fence => Self::Fenced(heir),
+            (Some(heir), _) => Self::Renamed(heir),
+            (None, Some(UndeletedAs(heir))) => Self::Undeleted(*heir),
+            (None, None) if retired.was_a_copy => Self::Dropped,
+            (None, None) => Self::Deleted,
+        }
+    }
+
+    /// The incarnation that has, or is about to have, all that this one had.
+    pub fn successor(self) -> Option<RepositoryId> {
+        match self {
+            Self::Fenced(heir) | Self::Renamed(heir) | Self::Undeleted(heir) => Some(heir),
+            Self::Deleted | Self::Dropped => None,
+        }
+    }
+}
+
 #[tessera_runtime::boxed]
 impl Store {
+    /// What has become of an incarnation, unless it is alive.
+    pub async fn retirement(&self, repository: RepositoryId) -> Result<Option<Retirement>> {
+        let keys = (repository.key::<Retired>(), repository.key::<UndeletedAs>());
+        let (retired, undeleted) = self.metadata().get_together(keys).await?;
+        Ok(retired.map(|it| Retirement::of(&it.value, undeleted.as_ref().map(|it| &it.value))))
+    }
+
     /// Makes `transaction` delete an incarnation, and so give up all its roots and pins.
     pub fn retire(&self, transaction: &mut Transaction, repository: RepositoryId) {
         transaction.put(&repository.key(), &Retired::now());
@@ -122,10 +173,10 @@ impl Store {
     /// For a write that has found its incarnation retired. After a deletion nobody can tell whether it was
     /// made, so it may be acknowledged. After a rename they can, and this fails.
     pub async fn require_deleted(&self, repository: RepositoryId) -> Result<()> {
-        let key = repository.key::<Retired>();
-        let read = || async { Ok::<_, Error>(self.metadata().get(&key).await?) };
-        let retired = self.patiently(read).await?;
-        retired.filter(|it| it.value.heir.is_none()).map(drop).ok_or(Error::Retired)
+        match self.patiently(|| self.retirement(repository)).await? {
+            Some(Retirement::Deleted | Retirement::Undeleted(_) | Retirement::Dropped) => Ok(()),
+            Some(Retirement::Fenced(_) | Retirement::Renamed(_)) | None => Err(Error::Retired),
+        }
     }
 
     /// Makes `transaction` conflict if the incarnation has been deleted, or is fenced for a rename.

@@ -54,8 +54,8 @@ impl Tally {
         }
     }
 
-    pub(super) fn contents(self, label: Label) -> Contents {
-        Contents { label, records: self.records.values().sum(), superseded: self.superseded }
+    pub(super) fn contents(self, label: Label, level: FormatLevel) -> Contents {
+        Contents { label, level, records: self.records.values().sum(), superseded: self.superseded }
     }
 }
 
@@ -94,6 +94,7 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 pub(super) struct FrameReader<R> {
     file: BufReader<R>,
     pub(super) tally: Tally,
+    pub(super) level: FormatLevel,
     skipped: Option<Superseded>,
     checksum: u32,
 }
@@ -104,6 +105,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             file: BufReader::with_capacity(BUFFER_BYTES, file),
             tally: Tally::default(),
             skipped: None,
+            level: FormatLevel::ONE,
             checksum: 0,
         };
         let mut line = Vec::new();
@@ -117,7 +119,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         else {
             return Err(unusable("it is not a backup that this release can read"));
         };
-        reader.checksum = initial_checksum(level);
+        (reader.level, reader.checksum) = (level, initial_checksum(level));
         match reader.read().await? {
             Frame::Label(label) if label.identity.partitions > 0 => Ok((reader, label)),
             _ => Err(unusable("it has no label")),

@@ -30,8 +30,8 @@ pub use self::splitting::split;
 use crate::engine::{Change, Engine, Verdict};
 use crate::identity::{Origin, Phase, Stamp};
 use crate::{
-    Candidate, Error, Identity, Key, MAX_BYTES, MAX_OPERATIONS, Metadata, Partition, Record,
-    Result, Version, Versioned, record,
+    Candidate, Error, FormatLevel, Identity, Key, MAX_BYTES, MAX_OPERATIONS, Metadata, Partition,
+    Record, Result, Version, Versioned, record,
 };
 
 const PARTITIONS_AT_ONCE: usize = 4;
@@ -57,6 +57,8 @@ pub struct Label {
 pub struct Contents {
     /// What it is of.
     pub label: Label,
+    /// The store's level when it was made.
+    pub level: FormatLevel,
     /// How many records it holds.
     pub records: u64,
     /// What a restore must skip.
@@ -128,7 +130,7 @@ pub async fn create_redacted(
     if engine.format_level().await? != level {
         return Err(Error::Unavailable { cause: "its format level rose during the backup".into() });
     }
-    Ok(writer.finish().await?.contents(label))
+    Ok(writer.finish().await?.contents(label, level))
 }
 
 /// One pass over a `range` of these partitions, without the tables that are `left_out`.
@@ -199,7 +201,7 @@ async fn read(
     while let Some((partition, entries)) = reader.next_entries().await? {
         entries.iter().try_for_each(|(key, value)| check(partition, key, value))?;
     }
-    Ok(reader.tally.contents(label))
+    Ok(reader.tally.contents(label, reader.level))
 }
 
 /// Loads a backup into an empty engine. If it is interrupted, do the same again.

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::directory::{Addresses, PlacesRecord};
 use super::found_bucket::{FoundBucket, FoundVolumes};
 use super::{DISKS_AT_ONCE, describe, log, member_of, record_of};
+use crate::rehearsal::DraftBucket;
 use crate::{Error, Result};
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -39,6 +42,8 @@ pub struct FoundDisks {
     answering: BTreeSet<DiskId>,
     volumes: BTreeMap<VolumeId, VolumeRecord>,
     holders: Arc<FoundVolumes>,
+    /// Whether too many places are gone, and nothing has yet been done about it.
+    awaits_salvage: AtomicBool,
 }
 
 #[tessera_runtime::boxed]
@@ -56,8 +61,9 @@ impl FoundDisks {
         let links = addresses.clone();
         let places =
             PlacesBucket::for_restore(Arc::new(LocalDirectory::new(move |it| links.link(it))));
-        let (store, disks, answering, volumes, holders) = Default::default();
-        let mut found = Self { addresses, places, store, disks, answering, volumes, holders };
+        let (store, disks, answering, volumes, holders, awaits_salvage) = Default::default();
+        let mut found =
+            Self { addresses, places, store, disks, answering, volumes, holders, awaits_salvage };
         if let Some(metadata) = records {
             found.disks.extend(DiskRecord::all(metadata).await?.into_iter().map(|it| (it.id, it)));
             found.places.known_list(PlacesRecord::list(metadata).await?);
@@ -77,7 +83,12 @@ impl FoundDisks {
             if !accepts_loss {
                 return Err(Error::PlacesLost { disks: away.into_iter().map(name).collect() });
             }
-            found.places.salvage(choose(&found.members(), &list.members)).await?;
+            found.places.preview_salvage();
+            *found.awaits_salvage.get_mut() = true;
+            // Places that an interrupted change has closed cannot be read until it has been ended.
+            if !found.is_open(&list).await {
+                found.replace_lost_places().await?;
+            }
         } else if !found.is_open(&list).await {
             sleep(CHANGE_PATIENCE).await;
             if !found.is_open(&found.list().await?).await {
@@ -104,7 +115,10 @@ impl FoundDisks {
             }
         }
         let list = self.list().await?;
-        if self.members().iter().filter(|it| list.has(&it.disk)).count() < COPIES {
+        let places = Vec::from_iter(self.members().into_iter().filter(|it| list.has(&it.disk)));
+        // A claim is written with the first key, and only then is the earlier one removed.
+        self.places.prove_right_to_remove(&places).await?;
+        if places.len() < COPIES && !*self.awaits_salvage.get_mut() {
             self.renew_list().await?;
         }
         self.volumes.extend(
@@ -114,6 +128,15 @@ impl FoundDisks {
         Ok(self)
     }
 
+    /// Gives up the places that are gone, if that loss was accepted. Until then, what is written to
+    /// [`Self::bucket`] stays in memory, so ask for the bucket again.
+    pub async fn replace_lost_places(&self) -> Result<()> {
+        if self.awaits_salvage.swap(false, SeqCst) {
+            self.places.salvage(choose(&self.members(), &self.list().await?.members)).await?;
+        }
+        Ok(())
+    }
+
     /// The cell, as far as it has been found. It cannot store or delete a pack until [`Self::enter`].
     pub fn bucket(&self) -> Arc<dyn Bucket> {
         Arc::new(FoundBucket { places: self.places(), volumes: self.holders.clone() })
@@ -121,7 +144,11 @@ impl FoundDisks {
 
     /// The places' part of it.
     pub fn places(&self) -> Arc<dyn Bucket> {
-        Arc::new(self.places.clone())
+        let places = Arc::new(self.places.clone());
+        match self.awaits_salvage.load(SeqCst) {
+            true => Arc::new(DraftBucket::new(places, Default::default())),
+            false => places,
+        }
     }
 
     /// The disks that do not answer, and have not been given up.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tessera_objects::{Bucket, MemoryBucket, Payload, Result};
 use tokio::sync::watch::Sender;
 
-pub(super) struct DraftBucket {
+pub(crate) struct DraftBucket {
     original: Arc<dyn Bucket>,
     own: MemoryBucket,
     /// The names that were written or deleted, for which `own` answers.
@@ -20,7 +20,7 @@ pub(super) struct DraftBucket {
 }
 
 impl DraftBucket {
-    pub(super) fn new(original: Arc<dyn Bucket>, written_bytes: Sender<usize>) -> Self {
+    pub(crate) fn new(original: Arc<dyn Bucket>, written_bytes: Sender<usize>) -> Self {
         Self { original, own: MemoryBucket::default(), changed: Mutex::default(), written_bytes }
     }
 

@@ -12,7 +12,7 @@ use tessera_metadata::{Candidate, Metadata};
 use tessera_objects::{Bucket, Objects};
 use tokio::sync::watch::Sender;
 
-use self::bucket::DraftBucket;
+pub(crate) use self::bucket::DraftBucket;
 use self::engine::DraftEngine;
 use crate::{Error, Takeover};
 

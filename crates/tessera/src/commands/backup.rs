@@ -17,7 +17,8 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::{scheduled_backups, take_over};
+use super::scheduled_backups;
+use super::take_over::{self, Records};
 use crate::drop_privileges::at_named_path;
 use crate::exit::failure;
 use crate::node::Engines;
@@ -161,7 +162,9 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
                 (takeover, load(&file, &contents, &engines).await?)
             };
             output.note("The records are back.");
-            value = take_over::run(candidate, (&engines, takeover), false, options, output).await?;
+            let records = Records { level: contents.level, has_lost_writes: false };
+            value =
+                take_over::run(candidate, (&engines, takeover), records, options, output).await?;
             ("Restored", contents)
         }
         Verb::TakeOver { options, store } => {
@@ -170,9 +173,12 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
             let candidate = candidate.map_err(AdminError::from)?;
             options.check_source(&engines)?;
             let takeover = options.checked_for(&engines, &candidate).await?;
-            let is_old = engines.is_from_an_old_disk(candidate.identity()).await?;
+            let records = Records {
+                level: candidate.metadata.format_level().await.map_err(AdminError::from)?,
+                has_lost_writes: engines.is_from_an_old_disk(candidate.identity()).await?,
+            };
             let value =
-                take_over::run(candidate, (&engines, takeover), is_old, options, output).await?;
+                take_over::run(candidate, (&engines, takeover), records, options, output).await?;
             output.result(&value, "This store now owns the cells.");
             return Ok(());
         }

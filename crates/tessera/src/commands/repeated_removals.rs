@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 use tessera_accounts::{AuditEntry, AuditLog};
-use tessera_admin::Result;
+use tessera_admin::{Error, Result};
 use tessera_catalog::{Catalog, RepositoryName};
 use tessera_collector::{Forgotten, Unreadable};
 use tessera_hub_takeover::RestoredCopies;
-use tessera_runtime::Timestamp;
-use tessera_store::{PurgeKind, Removal, Removed, Store};
+use tessera_runtime::{ErrorKind, Timestamp};
+use tessera_store::{PurgeKind, Removal, Removed, RepositoryId, Store};
 
 const FILES_PER_AUDIT_ENTRY: usize = 1000;
 
@@ -20,21 +20,44 @@ pub(super) fn parse_bring_back(text: &str) -> Result<BringBack, tessera_catalog:
     (text != "*").then(|| text.parse()).transpose()
 }
 
-/// Leaves out the removals from these repositories, under their names in the backup or in the log.
-pub(super) fn bring_back(all: &mut [Forgotten], wanted: &[BringBack]) {
-    let is_wanted =
-        |name: &str| wanted.iter().any(|it| it.as_ref().is_none_or(|it| it.to_string() == name));
+/// Leaves out the removals from these repositories, under their names in the backup or in the log. It
+/// refuses a name that has none, and says that the store is left in this `state`. Returns their ids.
+pub(super) fn bring_back(
+    all: &mut [Forgotten],
+    wanted: &[BringBack],
+    state: &str,
+) -> Result<BTreeSet<RepositoryId>> {
+    let is_meant = |one: &Forgotten, name: &RepositoryName| {
+        let name = name.to_string();
+        one.name == name || one.requests.iter().any(|(_, it)| it.name == name)
+    };
+    let is_unused = |name: &&RepositoryName| !all.iter().any(|one| is_meant(one, name));
+    if let Some(unused) = wanted.iter().flatten().find(is_unused) {
+        let lines = String::from_iter(describe(all).0.iter().map(|it| format!("\n  {it}")));
+        let rest = if lines.is_empty() { "" } else { " Without the option, this would be done:" };
+        let problem = format!(
+            "--bring-back {unused} names nothing that was purged or deleted since. A dataset is \
+             named datasets/OWNER/NAME. {state}.{rest}{lines}"
+        );
+        return Err(Error::new(ErrorKind::NotFound, problem));
+    }
+    let mut brought_back = BTreeSet::new();
     for one in all {
-        if is_wanted(&one.name) || one.requests.iter().any(|(_, it)| is_wanted(&it.name)) {
+        if wanted.iter().any(|it| it.as_ref().is_none_or(|name| is_meant(one, name))) {
+            brought_back.extend(one.ours.as_ref().map(|it| it.id));
             one.bring_back();
         }
     }
+    Ok(brought_back)
 }
 
 /// A line for each thing that only the operator can decide.
 pub(super) fn doubts(found: &Unreadable) -> String {
     let mut lines = String::new();
-    for Forgotten { name, doubtful_files, is_deletion_doubtful, .. } in &found.forgotten {
+    for one @ Forgotten { name, doubtful_files, is_deletion_doubtful, .. } in &found.forgotten {
+        lines.extend(one.current_and_unasked.iter().map(|it| {
+            format!("  {name} {it} is a current file again, and was either purged or only pruned\n")
+        }));
         lines.extend(
             doubtful_files
                 .iter()

@@ -13,7 +13,7 @@ use tessera_chunking::Sha256;
 use tessera_collector::{Collector, DamagedFile, Relinked, TakeoverProgress, Unreadable, relink};
 use tessera_hub::RevokedRightsLog;
 use tessera_hub_takeover::{mend_after_loss, withdraw_release};
-use tessera_metadata::{Candidate, Identity};
+use tessera_metadata::{Candidate, FormatLevel, Identity};
 use tessera_migration::Orders;
 use tessera_objects::{Bucket, Cell, DirectoryBucket};
 use tessera_ownership::{Rehearsal, Takeover};
@@ -118,15 +118,24 @@ struct Settled {
     public_on_the_hub: Vec<RepositoryName>,
 }
 
-/// Returns what was found, for `--json`. `has_lost_writes` says that the store is from an old disk.
+/// What is known of the records that are to own the cells.
+#[derive(Clone, Copy)]
+pub(super) struct Records {
+    /// Their format level, before the takeover raises it.
+    pub(super) level: FormatLevel,
+    /// Whether they are from an old disk.
+    pub(super) has_lost_writes: bool,
+}
+
+/// Returns what was found, for `--json`.
 pub(super) async fn run(
     candidate: Candidate,
     (engines, takeover): (&Engines, Takeover),
-    has_lost_writes: bool,
+    Records { level, has_lost_writes }: Records,
     options: Options,
     output: Output,
 ) -> Result<Value> {
-    let takeover = Takeover { location: engines.location()?, ..takeover };
+    let mut takeover = Takeover { location: engines.location()?, ..takeover };
     let (lines, missing_disks) = found_disks::missing(engines);
     let away = match missing_disks.len() {
         0 => String::new(),
@@ -140,12 +149,17 @@ pub(super) async fn run(
     let in_silence = async |metadata, objects| {
         let store = Store::new(metadata, objects, Default::default());
         let silent = Output { json: true, quiet: true };
-        settle(&store, TakeoverProgress::unsaved(), (&options, &away, UNCLAIMED), silent)
+        settle(&store, TakeoverProgress::unsaved(), (&options, level), (&away, UNCLAIMED), silent)
             .await
             .map(drop)
     };
     if takeover.rehearse(&candidate, in_silence).await? == Rehearsal::TooLarge {
         output.note("Too much must be mended to try it all beforehand.");
+    }
+
+    if let Some(found) = engines.disks.found() {
+        found.replace_lost_places().await?;
+        takeover.buckets = engines.buckets()?;
     }
 
     let metadata = candidate.metadata.clone();
@@ -163,7 +177,7 @@ pub(super) async fn run(
     let store = Store::new(metadata, objects, Default::default());
     let interrupted_epoch = claimed.interrupted_epoch.filter(|_| options.resume);
     let progress = TakeoverProgress::begin(&store, interrupted_epoch).await?;
-    let settled = settle(&store, progress, (&options, &away, CLAIMED), output).await?;
+    let settled = settle(&store, progress, (&options, level), (&away, CLAIMED), output).await?;
     claimed.finish().await?;
     if !options.lost_cell.is_empty() {
         output.note("A revocation, a block or a removal that only a lost cell had logged cannot be repeated.");
@@ -186,7 +200,8 @@ pub(super) async fn run(
 async fn settle(
     store: &Store,
     progress: TakeoverProgress,
-    (options, away, state): (&Options, &str, &str),
+    (options, level): (&Options, FormatLevel),
+    (away, state): (&str, &str),
     output: Output,
 ) -> Result<Settled> {
     let mut packs = relink(store, &progress).await?;
@@ -194,7 +209,12 @@ async fn settle(
     let collector = Collector::new(store.clone(), catalog.clone(), Default::default());
     let mut files =
         collector.find_unreadable(std::mem::take(&mut packs.doubtful), &progress).await?;
-    repeated_removals::bring_back(&mut files.forgotten, &options.bring_back);
+    let brought_back =
+        repeated_removals::bring_back(&mut files.forgotten, &options.bring_back, state)?;
+    collector.lose_unrepeated(&mut files, &brought_back).await?;
+    if level >= FormatLevel::FIVE {
+        files.forgotten.iter_mut().for_each(|it| it.current_and_unasked.clear());
+    }
     progress.discard().await?;
     let accounts = Accounts::new(store.metadata().clone(), []);
     let revoked = RevocationLog(store.objects()).replay(&accounts).await?;

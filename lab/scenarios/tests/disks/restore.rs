@@ -347,3 +347,60 @@ async fn logs_that_lost_three_disks_are_made_anew_on_the_cluster() -> Result<()>
     site.push(0).await?;
     site.ensure_files(0..1).await
 }
+
+#[tokio::test]
+async fn a_refused_takeover_leaves_the_logs_where_they_were_on_the_cluster() -> Result<()> {
+    let site = Site::start(6, &[("TESSERA_REPAIR_AFTER", "1h")]).await?;
+    eventually("the logs are on five machines", async || Ok(site.places().await?.len() == 5))
+        .await?;
+    let places = site.places().await?;
+    site.push(0).await?;
+    site.cluster.stop_nodes().await?;
+    // The file loses its copies too, so that the takeover asks for consent.
+    let mut aside = Vec::new();
+    for name in site.cluster.disk_servers() {
+        for pack in packs_in(&site.cluster.data(&name))? {
+            let mut find = std::process::Command::new("find");
+            let path = lab_tools::run(find.arg(site.cluster.data(&name)).args(["-name", &pack]))?;
+            aside.push((path.trim().to_owned(), std::fs::read(path.trim())?));
+            std::fs::remove_file(path.trim())?;
+        }
+    }
+    for name in &places[..3] {
+        site.cluster.kill(name).await?;
+    }
+    let refusal = site.refusal("backup take-over --config FILE --lost-cell 0").await?;
+    ensure!(refusal.contains("--give-up"), "{refusal}");
+
+    let refusal = site.refusal("backup take-over --config FILE").await?;
+    ensure!(!refusal.contains("--give-up"), "the logs have been replaced: {refusal}");
+    aside.iter().try_for_each(|(path, bytes)| std::fs::write(path, bytes))?;
+    for name in &places[..3] {
+        site.cluster.start(name).await?;
+    }
+    site.start_node().await?;
+    site.ensure_files(0..1).await
+}
+
+#[tokio::test]
+async fn a_takeover_without_the_second_key_is_refused_before_it_claims_the_disks() -> Result<()> {
+    let disks = DiskServers::start(3).await?;
+    let node = disks.node().start().await?;
+    let model = Client::new(&node.url).token(ADMIN_TOKEN).model("ada/engine");
+    model.create(false).await?;
+    model.push(Protocol::WholeFile, "main", "f", noise(1, MIB)).await?;
+    let (backup, new) = (disks.data.path().join("backup"), TempDir::new()?);
+    let run = async |verb: &str, data: &Path, second_key: &str| {
+        let mut command = node.operator.command(&["backup", verb, &backup.to_string_lossy()])?;
+        command.args(["--objects=disks", "--data"]).arg(data).envs(DiskServers::KEYS);
+        command.args(disks.addresses().map(|it| format!("--disk-server={it}")));
+        let output = command.env("TESSERA_DISK_DELETE_KEY", second_key).output().await?;
+        anyhow::Ok((output.status.success(), String::from_utf8(output.stderr)?))
+    };
+    ensure!(run("create", disks.data.path(), DiskServers::KEYS[1].1).await?.0);
+    let (is_restored, said) = run("restore", new.path(), "another-key-0123456789").await?;
+    ensure!(!is_restored && said.contains("TESSERA_DISK_DELETE_KEY"), "{said}");
+    drop(node);
+    let node = disks.node().start().await?;
+    ensure_file(&model.at(&node.url), "main", "f", &noise(1, MIB)).await
+}

@@ -14,6 +14,7 @@ mod removals;
 mod renames;
 mod replaced;
 mod restores;
+mod resumes;
 mod root;
 mod scheduled;
 mod splits;

@@ -99,12 +99,16 @@ async fn ensure_private(node: &Node, seed: u64) -> Result<()> {
             !client.list("/api/models").await?.is_empty(),
         ];
         assert_eq!(sees, [may_read; 5], "{token:?}");
+        let git = client.request(Method::GET, "/ada/engine/info/refs?service=git-upload-pack");
+        let refs = git.send().await?.text().await?;
+        assert_eq!(refs.contains("refs/heads/main"), may_read, "{token:?}: {refs}");
     }
     Ok(())
 }
 
 async fn restore_from_before_the_switch(is_in_the_backup: bool) -> Result<()> {
-    let legacy = LegacyHub::start_with(&["--user=ada:hf_ada", "--user=bob:hf_bob"]).await?;
+    let legacy =
+        LegacyHub::start_with(&["--git", "--user=ada:hf_ada", "--user=bob:hf_bob"]).await?;
     let (_cell, old, new) = Site::two_on_one_cell().await?;
     let node = start_before(&legacy, &old).await?;
     let backup = old.back_up().await?;

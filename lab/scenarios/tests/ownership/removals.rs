@@ -165,6 +165,65 @@ async fn the_operator_can_keep_a_restore_from_repeating_a_removal() -> Result<()
 }
 
 #[tokio::test]
+async fn a_name_to_bring_back_that_matches_nothing_stops_the_restore() -> Result<()> {
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
+    let node = old.start().await?;
+    push(&node, PATH, &bytes()).await?;
+    let backup = old.back_up().await?;
+    model_at(&node).delete().await?;
+    let restore = new.run(&["restore", &backup, "--bring-back", "datasets/ada/engine"]).await;
+    refused(restore, "Deleted again: models/ada/engine")?;
+    push(&node, "next.bin", &bytes()).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_swept_file_whose_removal_is_not_repeated_is_named_as_lost() -> Result<()> {
+    for is_pruned in [true, false] {
+        let (_cell, old, new) = Site::two_on_one_cell().await?;
+        let node = old.start().await?;
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        let backup = old.back_up().await?;
+        let mut restore = vec!["restore", &backup];
+        if is_pruned {
+            push(&node, PATH, &noise(2, 100_000)).await?;
+            node.operator.run(&["prune", "ada/engine", "--keep-last", "1", "--yes"]).await?;
+        } else {
+            model_at(&node).delete().await?;
+            restore.extend(["--bring-back", "ada/engine"]);
+        }
+        node.operator.run(crate::COLLECT).await?;
+        drop(node);
+
+        let refusal = refused(new.run(&restore).await, &format!("{PATH} {sha256}"))?;
+        new.run(&[&restore[..], &["--give-up", code_in(&refusal)]].concat()).await?;
+        let node = new.start().await?;
+        ensure!(model_at(&node).tree("main").await?.iter().any(|it| it["path"] == PATH));
+        push(&node, PATH, &bytes()).await?;
+        ensure_file(&node, PATH, &bytes()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_collection_in_a_later_epoch_revives_no_removal_that_was_undone() -> Result<()> {
+    let (_cell, old, new) = Site::two_on_one_cell().await?;
+    let node = old.start().await?;
+    let sha256 = push(&node, PATH, &bytes()).await?;
+    let backup = old.back_up().await?;
+    model_at(&node).purge(&sha256).await?;
+    model_at(&node).delete().await?;
+    undelete(&node, None).await?;
+    undelete(&node, Some(&sha256)).await?;
+    drop(node);
+    old.run(&["take-over"]).await?;
+    old.run(&["release"]).await?;
+    old.start().await?.operator.run(&["gc", "run"]).await?;
+
+    new.run(&["restore", &backup]).await?;
+    ensure_file(&new.start().await?, PATH, &bytes()).await
+}
+
+#[tokio::test]
 async fn no_clock_decides_whether_a_purge_or_an_upload_came_last() -> Result<()> {
     for is_purged_last in [false, true] {
         let (_cell, old, new) = Site::two_on_one_cell().await?;

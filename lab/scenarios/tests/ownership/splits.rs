@@ -127,3 +127,25 @@ async fn the_store_from_before_a_split_can_take_the_cells_back() -> Result<()> {
     old.run(&["take-over"]).await?;
     ensure_file(&old.start().await?, "kept.bin", &bytes).await
 }
+
+#[tokio::test]
+async fn the_url_of_a_repository_that_a_split_restore_has_forgotten_is_not_found() -> Result<()> {
+    let cell = S3::start().await?;
+    let (old, new) = (Site::new(&[&cell])?, larger_site(&cell)?);
+    let node = old.start().await?;
+    let (backup, mut paths) = (old.back_up().await?, Vec::new());
+    for number in 0..4 {
+        let model = model_at(&node).client().model(&format!("ada/late-{number}"));
+        model.create(false).await?;
+        model.push(Protocol::WholeFile, "main", "f", noise(1, MIB)).await?;
+        let resolve = model.client().anonymous().model(model.id()).resolve("main", "f").await?;
+        paths.push(resolve.url.replace(&node.url, ""));
+    }
+    drop(node);
+    new.run(&["restore", &backup, "--split"]).await?;
+    let node = new.start().await?;
+    for path in paths {
+        assert_eq!(reqwest::get(format!("{}{path}", node.url)).await?.status(), 404);
+    }
+    Ok(())
+}

@@ -8,10 +8,14 @@ use crate::Site;
 
 /// Restores a backup from just before a step, and returns the keys that this calls absent.
 async fn undo(site: &mut Site, step: &str) -> Result<Value> {
+    undo_in(site, "steps", step).await
+}
+
+async fn undo_in(site: &mut Site, module: &str, step: &str) -> Result<Value> {
     let (backup, data) = (site.home.path().join("backup"), site.node.data());
     let (backup, data) = (&*backup.to_string_lossy(), &*data.to_string_lossy());
     site.node.operator.run(&["backup", "create", backup, "--data", data]).await?;
-    site.call("steps", step).await?;
+    site.call(module, step).await?;
     site.node.process.kill();
     for entry in std::fs::read_dir(data)?.collect::<Result<Vec<_>, _>>()? {
         if entry.file_name().to_string_lossy().starts_with("metadata") {
@@ -47,4 +51,12 @@ async fn verify_releases_no_bucket_that_has_a_key_which_a_restore_lost() -> Resu
     site.call("troubled_keys", "import_three_keys").await?;
     undo(&mut site, "give_two_of_them_up").await?;
     site.call("troubled_keys", "settle_the_keys_that_the_restore_lost").await
+}
+
+#[tokio::test]
+async fn a_deleted_bucket_comes_back_although_a_collection_has_logged_its_end() -> Result<()> {
+    let mut site = Site::start().await?;
+    site.call("restored_bucket", "fill").await?;
+    assert_eq!(undo_in(&mut site, "restored_bucket", "delete_and_collect").await?, json!([]));
+    site.call("restored_bucket", "read").await
 }

@@ -5,3 +5,4 @@
 mod backfill;
 mod embedded;
 mod stores;
+mod unstated_prunes;
