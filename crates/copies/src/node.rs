@@ -1,5 +1,5 @@
-//! What every node does: it follows the layout, and mends the packs that it has published or found
-//! damaged. So the copying of new packs grows with the nodes that write them, and needs no lease.
+//! What every node does: it follows the layout, and mends the packs that it has published with one
+//! copy or found damaged. So that work grows with the nodes that write, and needs no lease.
 
 use std::time::Duration;
 

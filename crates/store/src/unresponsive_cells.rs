@@ -21,7 +21,7 @@ use crate::{Error, PackRecord, Result, Store};
 const SUSPICION: Duration = Duration::from_secs(2);
 /// Longer than Ceph takes to route around a frozen node, and well inside a client's 30 s.
 const LONGEST_ANSWER: Duration = Duration::from_secs(8);
-/// With two copies, only the packs of the last few seconds would be stored anew, so little is worth waiting for.
+/// With two copies, only the few packs that lack one would be stored anew, so little is worth waiting for.
 const LONGEST_ANSWER_OF_TWO: Duration = Duration::from_secs(3);
 const USUAL_ANSWER: Duration = Duration::from_millis(200);
 /// A silent cell is not asked again for this long.
@@ -140,7 +140,7 @@ impl Store {
     }
 
     /// Whether an object's cell does not answer, while new packs could go to another.
-    async fn is_silent(&self, object: &ObjectKey) -> bool {
+    pub(crate) async fn is_silent(&self, object: &ObjectKey) -> bool {
         let (objects, cell) = (self.objects(), object.cell);
         if !objects.cells().any(|other| other != cell && objects.is_writable(other)) {
             return false;

@@ -11,7 +11,7 @@ use tessera_chunking::Hash;
 use tessera_metadata::{Key, Metadata, Record, Transaction};
 use tessera_runtime::{Throttle, Timestamp};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::{PackRecord, Result, Store};
 
@@ -19,8 +19,6 @@ use crate::{PackRecord, Result, Store};
 const MOST_PACKS: usize = 10_000;
 /// Second copies are behind once a pack has waited this long.
 const TOLERATED_WAIT: Duration = Duration::from_secs(20);
-/// Longer than Ceph takes to give up on a frozen daemon.
-const LONGEST_WAIT_FOR_COPIES: Duration = Duration::from_secs(8);
 /// What work that gives way may still write. It keeps connections alive, and copies from starting again.
 const BYTES_PER_SECOND_WHILE_BEHIND: u64 = 4_000_000;
 
@@ -54,7 +52,6 @@ impl Wanted {
 pub struct Backlog {
     state: Mutex<State>,
     added: Notify,
-    finished: Notify,
     deference: Throttle,
 }
 
@@ -93,19 +90,6 @@ impl Backlog {
     /// Forgets a pack, whether or not it was mended.
     pub fn finish(&self, pack: &Hash) {
         self.state.lock().unfinished.remove(pack);
-        self.finished.notify_waiters();
-    }
-
-    /// Waits, for a few seconds at most, until this node has tried to give these packs their copies.
-    pub(crate) async fn until_mended(&self, packs: &[Hash]) {
-        let deadline = Instant::now() + LONGEST_WAIT_FOR_COPIES;
-        loop {
-            let finished = self.finished.notified();
-            let is_waiting = packs.iter().any(|it| self.state.lock().unfinished.contains_key(it));
-            if !is_waiting || timeout_at(deadline, finished).await.is_err() {
-                return;
-            }
-        }
     }
 
     /// Says how long the oldest [`Wanted`] of the whole store has waited.

@@ -1,6 +1,9 @@
 //! What the check of a pinned pack does: it rescues condemned chunks, and stores a pack that is missing.
 //!
 //! Making a pack's first record counts as its check, since a new record has nothing condemned.
+//!
+//! Invariant (saved): if the layout asks for two copies, a pack is published with both, unless no second
+//! cell takes it. So no upload that reuses the pack can be acknowledged sooner either.
 
 use std::collections::BTreeMap;
 
@@ -163,11 +166,7 @@ impl UploadRecords {
                             }
                         }
                     };
-                    if let Some(replaced) = &replaced {
-                        let second =
-                            self.store.match_copies(&mut candidate, pack, Some(&replaced.value));
-                        let _the_old_copies_wait_in_the_trash = Box::pin(second).await;
-                    }
+                    Box::pin(self.store.add_second_copy(&mut candidate, pack)).await?;
                     match self.store.publish(&candidate, replaced.as_ref()).await? {
                         Published::Yes => {
                             self.store.remember_table(

@@ -70,9 +70,7 @@ impl Store {
         files: Vec<Bytes>,
     ) -> Result<Vec<(Sha256, Bytes)>> {
         let (all, files) = background(move || pack(files)).await?;
-        let pack = all.last_pack.as_ref().map(|it| it.hash);
         let secured = self.new_upload(repository).secure(all).await?;
-        self.backlog().until_mended(pack.as_slice()).await;
         let roots =
             files.chunks(ROOTS_TOGETHER).map(|some| self.make_roots(repository, &secured, some));
         let made = futures::future::try_join_all(Vec::from_iter(roots)).await;

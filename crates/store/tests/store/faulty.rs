@@ -21,6 +21,7 @@ pub(crate) type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
 pub(crate) struct Faulty {
     bucket: MemoryBucket,
     pub(crate) next_put: Mutex<Option<Harm>>,
+    pub(crate) each_put_takes: Mutex<Duration>,
     pub(crate) each_get_takes: Mutex<Duration>,
     pub(crate) down_until: Mutex<Option<Instant>>,
     pub(crate) failing: Mutex<Option<String>>,
@@ -32,6 +33,10 @@ pub(crate) struct Faulty {
 #[tessera_runtime::boxed]
 impl Bucket for Faulty {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
+        let delay = *self.each_put_takes.lock();
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
         let harm = self.next_put.lock().take().unwrap_or(Some);
         match harm(Bytes::from(payload).into()) {
             Some(kept) => self.bucket.put(name, kept.into()).await,

@@ -1,42 +1,53 @@
-//! When a file that is stored in two cells gets its root.
+//! When a file that is stored in two cells gets its root. No node makes copies afterwards here.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tessera_metadata::Metadata;
-use tessera_objects::{Layout, MemoryBucket, Objects, Owner};
-use tessera_store::{Origin, PackRecord, Settings, Store, WriteOptions};
+use tessera_objects::{Layout, Objects, Owner};
+use tessera_runtime::simulation;
+use tessera_store::{Origin, PackRecord, Settings, Store, Wanted, WriteOptions};
+use tokio::time::Instant;
 
+use crate::faulty::Faulty;
 use crate::fixture::{MIB, claim, noise, records, repository, write_as};
 
-/// How many copies each pack has when the write returns, if each second one takes so long to begin.
-async fn copies_after_a_write(origin: Origin, delay: Duration) -> Vec<usize> {
-    let cells = [(); 2].map(|()| Arc::new(MemoryBucket::default()) as _);
-    let objects = Objects::new(Owner::default(), cells.into());
+const HOUR: Duration = Duration::from_hours(1);
+
+/// How many copies each pack has when the write returns, and how many seconds that took, if the second of two
+/// cells takes so long for a write and for a read.
+async fn copies_after_a_write(origin: Origin, put: Duration, get: Duration) -> (Vec<usize>, u64) {
+    // Otherwise the paused clock would run on while another thread computes.
+    let _simulation = simulation::enter(1, None);
+    let slow = Faulty::default();
+    (*slow.each_put_takes.lock(), *slow.each_get_takes.lock()) = (put, get);
+    let objects = Objects::new(Owner::default(), vec![Arc::new(Faulty::default()), Arc::new(slow)]);
     objects.adopt(Layout { edition: 1, copies: 2, ..Layout::default() }).unwrap();
     let settings = Settings { pack_bytes: 2 * MIB as u64, ..Settings::default() };
     let (store, file) = (Store::new(Metadata::in_memory(4), objects, settings), noise(1, 3 * MIB));
-    let copier = store.clone();
-    tokio::spawn(async move {
-        loop {
-            let pack = copier.backlog().next().await;
-            tokio::time::sleep(delay).await;
-            copier.mend(&pack).await.unwrap();
-            copier.backlog().finish(&pack);
-        }
-    });
-    let options = WriteOptions { origin, ..WriteOptions::default() };
+    let (options, began) = (WriteOptions { origin, ..WriteOptions::default() }, Instant::now());
     write_as(&store, repository("a"), claim(&file), options, &file).await.unwrap();
-    records::<PackRecord>(&store).await.iter().map(|it| it.copies().count()).collect()
-}
-
-#[tokio::test]
-async fn an_import_has_both_copies_before_its_root_and_an_upload_does_not_wait() {
-    assert_eq!(copies_after_a_write(Origin::Import, Duration::from_millis(100)).await, [2, 2]);
-    assert_eq!(copies_after_a_write(Origin::User, Duration::from_secs(600)).await, [1, 1]);
+    let packs = records::<PackRecord>(&store).await;
+    let short = packs.iter().filter(|it| !it.has_spare_copy()).count();
+    assert_eq!(records::<Wanted>(&store).await.len(), short);
+    (packs.iter().map(|it| it.copies().count()).collect(), began.elapsed().as_secs())
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_import_goes_on_if_its_second_copies_do_not_come() {
-    assert_eq!(copies_after_a_write(Origin::Import, Duration::MAX).await, [1, 1]);
+async fn a_file_has_both_copies_before_its_root_even_if_one_cell_is_slow() {
+    for origin in [Origin::User, Origin::Import] {
+        for put in [0, 6].map(Duration::from_secs) {
+            assert_eq!(copies_after_a_write(origin, put, Duration::ZERO).await.0, [2, 2]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_goes_on_with_one_copy_if_the_other_cell_hangs() {
+    for origin in [Origin::User, Origin::Import] {
+        for (get, most_seconds) in [(HOUR, 12), (Duration::ZERO, 25)] {
+            let (copies, seconds) = copies_after_a_write(origin, HOUR, get).await;
+            assert!(copies == [1, 1] && seconds <= most_seconds, "{copies:?} in {seconds} s");
+        }
+    }
 }

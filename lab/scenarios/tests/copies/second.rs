@@ -1,5 +1,8 @@
 //! Every pack gets a second copy, and collection treats the two as one.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use anyhow::{Result, ensure};
 use lab_driver::Protocol;
 use lab_s3::{Fault, Verb};
@@ -86,6 +89,14 @@ async fn a_replaced_object_is_kept_until_its_pack_has_two_copies() -> Result<()>
 async fn a_worker_adds_the_copy_that_a_crashed_gateway_owed() -> Result<()> {
     let site = Site::with_two_copies(2).await?;
     let gateway = site.neighbour("gateway").await?;
+    // The upload's own second copy is refused.
+    let puts = Arc::new(AtomicUsize::new(0));
+    for cell in &site.cells {
+        let puts = puts.clone();
+        cell.misbehave(move |it| {
+            (it.is_for_pack(Verb::Put) && puts.fetch_add(1, Relaxed) == 1).then_some(Fault::Full)
+        });
+    }
     let gate = gateway.gates.close("mend-before-swap")?;
     model_at(&gateway).push(Protocol::WholeFile, "main", "a.bin", noise(1, MIB)).await?;
     gate.reached().await?;
