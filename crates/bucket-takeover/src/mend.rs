@@ -110,7 +110,10 @@ impl Mender {
             Err(error) => return Err(error.into()),
         };
         let roots = keys.roots();
-        let file = roots.write(ours.size, vec![ours.sha256], pieces).boxed().await?;
+        let file = roots
+            .write_as(tessera_store::Origin::Import, ours.size, vec![ours.sha256], pieces)
+            .boxed()
+            .await?;
         if file.sha256() != ours.sha256 {
             roots.abandon(file).await;
             return Ok(false);

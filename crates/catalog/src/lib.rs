@@ -22,6 +22,7 @@ mod first_release;
 mod git;
 mod guide;
 mod history;
+mod history_size;
 mod id;
 mod imported;
 mod incarnation;
@@ -155,6 +156,9 @@ impl Catalog {
     pub fn new(store: Store) -> Self {
         store.learn_visibility(|metadata, id| Box::pin(incarnation::is_public(metadata, id)));
         store.learn_tenures(|metadata, ids| Box::pin(incarnation::tenures(metadata, ids)));
+        store.learn_history(|metadata, partition, account| {
+            Box::pin(history_size::count(metadata, partition, account))
+        });
         let memory = Memory {
             nodes: Cache::with_weighter(CACHED_ITEMS / 4, NODE_CACHE_BYTES, tree::ByWeight),
             git: Default::default(),

@@ -97,8 +97,8 @@ pub struct Outdated {
     uploaded_before: Timestamp,
     /// The commits that there were at first. Any later one is kept.
     commits: BTreeSet<CommitId>,
-    /// The trees of those whose arrival is known, each with a time before which it was not committed.
-    committed: Vec<(Timestamp, TreeId)>,
+    /// For those whose arrival is known, a time before which each was not made, its parent's tree and its own.
+    committed: Vec<(Timestamp, TreeId, TreeId)>,
     /// Where branches stood when their last commits were searched.
     searched_heads: BTreeSet<CommitId>,
     searched_nodes: BTreeSet<NodeId>,
@@ -139,12 +139,18 @@ impl Catalog {
             charge(ITEM_BYTES).await;
             let (id, commit) = (Commit::id_in(&key), commit.value);
             // A commit that was made before an upload, and came after it, may be another's.
-            committed.extend(commit.arrived_at().map(|at| (at.min(commit.date), commit.tree)));
+            if let Some(at) = commit.arrived_at().filter(|_| commit.height > 0) {
+                committed.push((at.min(commit.date), commit.parent, commit.tree));
+            }
             if matches!(commit.arrival, Arrival::Pushed(at) if at.age() < Outdated::RESPITE) {
                 just_pushed.push(commit.head(id));
             }
             commits.insert(id, (commit.head(id), commit.parent, commit.arrived_at()));
         }
+        let with_parents_tree = |(at, parent, tree): (_, Option<CommitId>, _)| {
+            Some((at, commits.get(&parent?)?.0.tree, tree))
+        };
+        let committed = committed.into_iter().filter_map(with_parents_tree).collect();
         let mut naming = Vec::from_iter(commits.values().map(|(head, ..)| *head));
         if only_reached {
             let refs = self.refs(repository).await?;
@@ -231,7 +237,7 @@ impl Catalog {
         Ok(())
     }
 
-    /// Takes out the files that were lately uploaded again, and that no commit has named since.
+    /// Takes out the files that were lately uploaded again, and that no commit has added since.
     async fn spare_uploaded(&self, outdated: &mut Outdated) -> Result<()> {
         let Outdated { repository, files, committed, uploaded_before, .. } = outdated;
         let (mut uploads, mut waiting) =
@@ -247,12 +253,9 @@ impl Catalog {
             }
         }
         let Some(&first) = waiting.values().min() else { return Ok(()) };
-        let mut later = Vec::from_iter(committed.iter().copied().filter(|it| it.0 >= first));
-        later.sort_by_key(|(date, _)| *date);
-        let mut seen = BTreeSet::new();
-        for (date, tree) in later.into_iter().rev() {
+        for &(date, before, tree) in committed.iter().filter(|it| it.0 >= first) {
             let tree = self.tree(*repository, tree);
-            tree.visit_unseen(&mut seen, usize::MAX, |_, file| {
+            tree.visit_gained(before, |_, file| {
                 if waiting.get(&file.sha256).is_some_and(|at| *at <= date) {
                     waiting.remove(&file.sha256);
                 }

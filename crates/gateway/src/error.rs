@@ -12,7 +12,7 @@ use tessera_catalog::{CommitId, Error as CatalogError};
 use tessera_hub::Error as HubError;
 use tessera_hub::upstream::{Absent, Error as LegacyError};
 use tessera_runtime::{ErrorKind, OverBudget};
-use tessera_store::Error::{Blocked, OverQuota, Retired};
+use tessera_store::Error::{Blocked, HistoryOverQuota, OverQuota, Retired, UnfinishedOverQuota};
 
 /// Messages quote what clients sent, and must still fit in a header.
 const MAX_MESSAGE_CHARACTERS: usize = 600;
@@ -156,7 +156,9 @@ impl From<HubError> for Error {
             | HubError::Catalog(CatalogError::Store(Blocked { .. })) => {
                 reply.code = Some("Blocked")
             }
-            HubError::Store(OverQuota { .. })
+            HubError::Store(
+                OverQuota { .. } | HistoryOverQuota { .. } | UnfinishedOverQuota { .. },
+            )
             | HubError::Catalog(CatalogError::Store(OverQuota { .. })) => {
                 reply.code = Some(OVER_QUOTA)
             }
@@ -165,6 +167,10 @@ impl From<HubError> for Error {
             HubError::StillCopying(bytes) => {
                 reply.status = StatusCode::TOO_MANY_REQUESTS;
                 reply.retry_after_seconds += (bytes / COPIED_BYTES_PER_SECOND).min(3600) as u32;
+            }
+            // To `huggingface_hub` a 409 says that the tag exists.
+            HubError::Catalog(CatalogError::TagOfPruned { .. }) => {
+                (reply.status, reply.code) = (StatusCode::UNPROCESSABLE_ENTITY, Some("Pruned"))
             }
             HubError::TooLarge { .. } => reply.status = StatusCode::PAYLOAD_TOO_LARGE,
             HubError::EntryNotFound { commit, .. } => {

@@ -255,6 +255,14 @@ impl Hub {
         if let Some(path) = &draft.pointer_text {
             return Err(Error::ResemblesAPointer(path.clone()));
         }
+        let (id, Proposal { changes, title, message, .. }) = (draft.repository.id, &draft.proposal);
+        let only_deletes =
+            !changes.is_empty() && !changes.iter().any(|it| matches!(it, Change::Put(..)));
+        let growth = tessera_store::Growth::of_removal(only_deletes, title.len() + message.len());
+        self.store.with_room_for_history(id, growth, self.commit_to_branch(draft)).await
+    }
+
+    async fn commit_to_branch(&self, draft: &mut Draft) -> Result<CommitId> {
         let is_inline = |change: &Change| matches!(change, Change::Put(_, File { lfs: false, .. }));
         let has_inline_files = draft.proposal.changes.iter().any(is_inline);
         if !draft.copies.is_empty() || has_inline_files {

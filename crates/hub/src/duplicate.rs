@@ -24,7 +24,7 @@ use tessera_catalog::{
 use tessera_chunking::Sha256;
 use tessera_metadata::Key;
 use tessera_runtime::fault;
-use tessera_store::Purged;
+use tessera_store::{Growth, Purged};
 
 use crate::access::{admit_writer, may};
 use crate::concurrent_delete::says_retired;
@@ -56,7 +56,8 @@ impl Hub {
             copy.require_free_name(caller).await?;
             self.settle_owner(caller, to.owner()).await?;
             let duplicate = Duplicate { hub: self, caller, source, right, copy };
-            if copy.or_abandon(Box::pin(duplicate.make(private, attempt == ATTEMPTS))).await? {
+            let make = copy.or_abandon(Box::pin(duplicate.make(private, attempt == ATTEMPTS)));
+            if self.store.with_room_for_history(copy.id, Growth::Addition, Box::pin(make)).await? {
                 return Ok(());
             }
         }

@@ -9,6 +9,7 @@ use tessera_git::{
 };
 use tessera_metadata::FormatLevel;
 use tessera_runtime::{ErrorKind, fault};
+use tessera_store::Growth;
 use tokio::sync::Mutex;
 
 use crate::pending_copy::repeat;
@@ -105,6 +106,18 @@ impl Hub {
         pack: Spool,
     ) -> Result<Vec<Option<String>>> {
         self.require_writer(caller, repository).await?;
+        let push = self.take_push(caller, repository, commands, pack);
+        let growth = Growth::of_removal(commands.updates.iter().all(|it| it.new.is_none()), 0);
+        self.store.with_room_for_history(repository.id, growth, push).await
+    }
+
+    async fn take_push(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        commands: &Commands,
+        pack: Spool,
+    ) -> Result<Vec<Option<String>>> {
         let refs = self.git_refs(repository).await?;
         let (mut refusals, mut allowed, mut places) = (Vec::new(), Vec::new(), Vec::new());
         for (place, verdict) in refs.judge(&commands.updates).into_iter().enumerate() {

@@ -8,6 +8,7 @@ use tessera_catalog::{
     Commit, CommitId, Error as CatalogError, Head, HistoryCursor, RefName, Repository,
     RepositoryName, Snapshot, TagMessage,
 };
+use tessera_store::Growth;
 
 use crate::commit::{MAX_MESSAGE_BYTES, too_large};
 use crate::upstream::{Reads, Side, Write};
@@ -88,7 +89,14 @@ impl Hub {
                         let create = || {
                             self.catalog.create_ref_with(&repository, new, snapshot.head, message)
                         };
-                        return hold(create).await;
+                        return self
+                            .store
+                            .with_room_for_history(
+                                repository.id,
+                                Growth::Addition,
+                                Box::pin(hold(create)),
+                            )
+                            .await;
                     }
                 };
             new.check()?;
@@ -131,7 +139,12 @@ impl Hub {
         }
         let repository = self.open_history(caller, name, Access::Write).await?;
         let new = (branch.strip_prefix("refs/heads/").unwrap_or(branch), CommitId::random());
-        hold(|| self.catalog.squash(&repository, new, message, caller.name())).await?;
+        // One that drops nothing could be repeated for ever.
+        let branch = format!("refs/heads/{}", new.0);
+        let head = hold(|| self.catalog.locate(name, &branch)).await?.and_then(|it| it.snapshot);
+        let growth = Growth::of_removal(head.is_none_or(|it| it.head.height > 0), message.len());
+        let squash = hold(|| self.catalog.squash(&repository, new, message, caller.name()));
+        self.store.with_room_for_history(repository.id, growth, Box::pin(squash)).await?;
         self.served.forget_everywhere(repository.id).await;
         Ok(())
     }

@@ -47,7 +47,14 @@ impl Hub {
                 free => free?,
             }
             self.settle_owner(caller, to.owner()).await?;
-            let outcome = copy.or_abandon(Box::pin(self.hand_over(caller, from, &copy))).await;
+            let hand_over = copy.or_abandon(Box::pin(self.hand_over(caller, from, &copy)));
+            let growth = if is_exempt {
+                tessera_store::Growth::Rename
+            } else {
+                tessera_store::Growth::Addition
+            };
+            let outcome =
+                self.store.with_room_for_history(copy.id, growth, Box::pin(hand_over)).await;
             // The copy is named or abandoned by now, so this ends the old name or lifts its fence.
             hold(|| self.catalog.lookup(from)).await?;
             if hold(|| self.catalog.renamed_from(copy.id)).await?.is_some() {

@@ -7,7 +7,7 @@ use crate::access::{admit_writer, origin_of, require_recorded};
 use crate::removal_log::requester;
 use crate::upstream::{Creation, Write};
 use crate::{Error, Hub, Page, Result, Revocation, RevokedRightsLog, Summary, hold};
-use tessera_store::Removed;
+use tessera_store::{Growth, Removed};
 
 /// How many records a listing reads at a time.
 const RECORDS_AT_ONCE: usize = 1000;
@@ -90,7 +90,8 @@ impl Hub {
             Some(private) => private,
             None => self.may_default_to_private(caller, name.owner()).await?,
         };
-        let made = hold(|| self.catalog.create(name, id, private, caller.name())).await?;
+        let create = hold(|| self.catalog.create(name, id, private, caller.name()));
+        let made = self.store.with_room_for_history(id, Growth::Addition, Box::pin(create)).await?;
         // If this fails, the repository hides the old name, and its deletion ends it.
         self.catalog.reuse_old_name(name).await.ok();
         Ok(made)

@@ -18,7 +18,8 @@ use tessera_runtime::{ErrorKind, patiently};
 
 use crate::engine::Verdict;
 use crate::{
-    Effect, Error, Key, MAX_OPERATIONS, Metadata, Partition, Record, Result, Transaction, Version,
+    Effect, Error, Key, MAX_OPERATIONS, Metadata, Meter, Partition, Record, Result, Transaction,
+    Version,
 };
 
 /// How often a transaction is sent. An engine spends its own deadline on each attempt.
@@ -67,6 +68,7 @@ impl Metadata {
         let version = Version::random();
         let change = transaction.attempt(version);
         self.calls.count("commit", change.writes.first().map_or(&[], |(key, _)| key));
+        Meter::add_to_current(transaction.bytes());
         let effect = Effect::begin_in(&transaction.visible);
         let verdict = timed(Phase::Metadata, self.engine().commit(partition, change)).await;
         let is_refused = match &verdict {

@@ -182,7 +182,22 @@ impl CountedRoots {
     where
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
-        let (sha256, secured) = self.store.write_secured(self.repository, size, like, body).await?;
+        self.write_as(Origin::User, size, like, body).await
+    }
+
+    /// The same for a user, or for migration, whose bytes no quota refuses.
+    pub async fn write_as<E>(
+        &self,
+        origin: Origin,
+        size: u64,
+        like: Vec<Sha256>,
+        body: impl Stream<Item = Result<Bytes, E>> + Send,
+    ) -> Result<PinnedFile>
+    where
+        E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
+    {
+        let records = self.store.new_upload(self.repository).charged(origin != Origin::Import);
+        let (sha256, secured) = self.store.write_secured(records, size, like, body).await?;
         Ok(PinnedFile { sha256, secured })
     }
 

@@ -55,6 +55,14 @@ pub enum Error {
         "storage quota exceeded: {account} stores {used} of {limit} bytes, and this needs {needed} more. Delete files or repositories for good, or ask an operator to raise the quota"
     )]
     OverQuota { account: Arc<str>, limit: u64, used: u64, needed: u64 },
+    #[error(
+        "storage quota exceeded: {account}'s commits, trees and tags take {used} of {limit} bytes. Delete a repository, or ask an operator to raise the quota"
+    )]
+    HistoryOverQuota { account: Arc<str>, limit: u64, used: u64 },
+    #[error(
+        "storage quota exceeded: {account}'s unfinished uploads have left {left} bytes, and may leave twice its quota. Try again in a day, or ask an operator to set the quota again"
+    )]
+    UnfinishedOverQuota { account: Arc<str>, left: u64 },
     #[error("the storage quota may be used up, but its files could not be counted yet: try again")]
     Uncounted,
     #[error(
@@ -109,7 +117,9 @@ impl Error {
             | Self::NoSpareCell
             | Self::Silent { .. } => ErrorKind::Retry,
             // Not `Full`, whose status Xet clients retry for hours.
-            Self::OverQuota { .. } => ErrorKind::Denied,
+            Self::OverQuota { .. }
+            | Self::HistoryOverQuota { .. }
+            | Self::UnfinishedOverQuota { .. } => ErrorKind::Denied,
             Self::QuotaOfAnother { .. } => ErrorKind::Conflict,
             Self::Damaged { .. } => ErrorKind::Corrupt,
             Self::NeedsPack => ErrorKind::Internal,

@@ -83,7 +83,9 @@ pub use parts::{Chosen, Hashed, Part, PartId, Parts, StoredPart};
 pub use pin::{Pin, Pinned, UploadId};
 pub use publish::{Intent, Published, Staged};
 pub use purge::{ObservedRoots, Prunes, PurgeKind, Purged, Purges, Returned};
-pub use quota::{Quota, ReadTenures, RepositoryOwner, Reservation};
+pub use quota::{
+    CountHistory, Growth, HistorySize, Quota, ReadTenures, RepositoryOwner, Reservation,
+};
 pub use read::{ColdReader, Form, Locations, PackReader, UnreadablePack};
 pub use recent::Recent;
 pub use remains::{CanBeUndeleted, Remains};
@@ -126,6 +128,7 @@ struct Shared {
     late_packs: late_packs::LatePacks,
     is_public: OnceLock<IsPublic>,
     read_tenures: OnceLock<ReadTenures>,
+    count_history: OnceLock<CountHistory>,
     /// Each whole file that is being cut holds a clone.
     bodies: Arc<()>,
     metrics: metrics::Metrics,
@@ -167,6 +170,7 @@ impl Store {
             late_packs: Default::default(),
             is_public: OnceLock::new(),
             read_tenures: OnceLock::new(),
+            count_history: OnceLock::new(),
             bodies: Arc::default(),
             metrics: metrics::Metrics::default(),
             metadata,

@@ -55,6 +55,11 @@ impl RepositoryId {
         *Sha256::of(name.as_bytes()).0.first_chunk().expect("a hash is longer")
     }
 
+    /// How the ids of an account's repositories in one partition begin.
+    pub fn start_of_all(partition: Partition, account: &str) -> Vec<u8> {
+        [&partition.0.to_be_bytes()[..], &Self::account_of(account)].concat()
+    }
+
     /// What the repositories of one account have in common.
     pub fn account(&self) -> &[u8] {
         &self.0[2..8]

@@ -42,6 +42,8 @@ pub struct Settings {
     pub instalment_bytes: u64,
     /// How long a step is repeated while an engine is unavailable, before the caller is told.
     pub patience: Duration,
+    /// How much history an account with a large quota may have, apart from the share that grows with that quota.
+    pub history_bytes: u64,
 }
 
 impl Default for Settings {
@@ -62,6 +64,7 @@ impl Default for Settings {
             inspect_reused: true,
             instalment_bytes: 4096 * MIB,
             patience: Duration::from_secs(120),
+            history_bytes: 256 * MIB,
         }
     }
 }

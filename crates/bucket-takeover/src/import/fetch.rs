@@ -122,7 +122,12 @@ impl Importer {
         let (size, claims) = (object.size, DeclaredBody::taking(whole.map(|it| it.algorithm)));
         let (pieces, seen) = Body { size, claims, pieces: pieces.err_into().boxed() }.checked();
         let like = Vec::from_iter(copy.as_ref().map(|it| it.sha256));
-        let file = portion.keys.roots().write(size, like, pieces).boxed().await?;
+        let file = portion
+            .keys
+            .roots()
+            .write_as(tessera_store::Origin::Import, size, like, pieces)
+            .boxed()
+            .await?;
         let (seen, mut flaws) = (seen.get().expect("the body has ended"), losses(&theirs));
         let mut object = Object { sha256: file.sha256(), ..object.clone() };
         if theirs.md5.is_some_and(|it| it != seen.md5) || seen.checksum.as_ref() != whole {

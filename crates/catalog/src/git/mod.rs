@@ -11,7 +11,7 @@
 //! | `blobs.rs` | Which record a blob gets |
 //! | `twins.rs` | Those of a commit whose id is not git's |
 //! | `pushed_commits.rs`, `any_order.rs`, `refs.rs` | What a push stores, and refs as git sees and moves them |
-//! | `copy.rs`, `copy_reached.rs`, `check.rs` | The table as a whole |
+//! | `copy.rs`, `copy_reached.rs`, `check.rs`, `size.rs` | The table as a whole |
 //!
 //! Invariant (kept): an object is stored after its pieces, and after every object that it names, a
 //! submodule's commit aside. So a commit that is here has its whole history here.
@@ -31,6 +31,7 @@ mod reader;
 pub(crate) mod recent;
 mod refs;
 mod rules;
+mod size;
 mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};

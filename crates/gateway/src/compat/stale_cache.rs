@@ -161,6 +161,12 @@ fn is_failure(response: &Response) -> bool {
 /// Turns a failure into a redirect that cannot be followed. The only errors that the client does not
 /// swallow say that something is absent, which would be another wrong answer.
 fn force_file_error(mut response: Response) -> Response {
+    // These it would swallow too. Here something is absent: the revision cannot be had whole.
+    if let Some(code) = response.headers_mut().get_mut("x-error-code")
+        && matches!(code.as_bytes(), b"Pruned" | b"Blocked")
+    {
+        *code = HeaderValue::from_static("RevisionNotFound");
+    }
     if is_failure(&response) {
         *response.status_mut() = StatusCode::TEMPORARY_REDIRECT;
         response.headers_mut().insert(LOCATION, HeaderValue::from_static(INVALID_URL));

@@ -101,7 +101,7 @@ impl Store {
         let remembered = &self.0.checked_uploads.0;
         let Ok(checked) =
             remembered.get_or_insert_with(upload, || Ok::<_, Infallible>(Arc::default()));
-        self.upload(upload.repository, upload.id).with_checks(checked)
+        self.upload(upload.repository, upload.id).with_checks(checked).charged(true)
     }
 }
 

@@ -242,7 +242,7 @@ impl Parts {
         let nearest = earlier.into_iter().flatten().next_back().map(|part| part.value);
         let before = Digest::before(number, nearest.as_ref());
         let guess = self.guess((number, size), like, nearest.as_ref()).await;
-        let (pins, id) = (store.upload(self.repository, self.upload), random());
+        let (pins, id) = (store.upload(self.repository, self.upload).charged(true), random());
         // The room is given back at once, or a sender that has gone would keep it from its own repeat.
         let fits = self.make_room(&mut Vec::new(), size, replaced.as_ref()).await;
         let lacks_room = match fits {

@@ -1,4 +1,4 @@
-//! Counts an account's roots and open uploads' parts, which corrects the estimate of its use.
+//! Counts an account's roots and open uploads' parts, and at need its history, which corrects the estimate of its use.
 //!
 //! Each node spaces its own counts by its own timer, so no wrong clock can put off another's.
 
@@ -14,30 +14,37 @@ use tessera_runtime::Timestamp;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{LONGEST_WAIT, Ledger, PARTITIONS_AT_ONCE, Quota};
+use super::{HistorySize, LONGEST_WAIT, Ledger, PARTITIONS_AT_ONCE, Quota};
 use crate::{Error, Part, RepositoryId, Result, Retired, Root, Store};
 
 /// After a count, a node begins none for this many times as long as it took.
 const REST_FACTOR: u32 = 10;
-/// But no rest is longer than a second and this much for each root. A count that takes longer than
-/// its roots explain was held up by a fault, and its result must not stand for long because of that.
-const REST_PER_ROOT: Duration = Duration::from_millis(1);
+/// But no rest is longer than a second and this much for each record. A count that takes longer than
+/// its records explain was held up by a fault, and its result must not stand for long because of that.
+const REST_PER_RECORD: Duration = Duration::from_millis(1);
 const COUNT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 /// What a count found, and how much it had to read.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Count {
     pub(super) bytes: u64,
-    roots: u32,
+    live_history_bytes: u64,
+    deleted_history_bytes: u64,
+    records: u32,
 }
 
 impl Count {
     fn plus(self, other: Self) -> Self {
-        Self { bytes: self.bytes + other.bytes, roots: self.roots.saturating_add(other.roots) }
+        Self {
+            bytes: self.bytes + other.bytes,
+            live_history_bytes: self.live_history_bytes + other.live_history_bytes,
+            deleted_history_bytes: self.deleted_history_bytes + other.deleted_history_bytes,
+            records: self.records.saturating_add(other.records),
+        }
     }
 
     fn rest_after(self, took: Duration) -> Duration {
-        (took * REST_FACTOR).min(Duration::from_secs(1) + REST_PER_ROOT * self.roots)
+        (took * REST_FACTOR).min(Duration::from_secs(1) + REST_PER_RECORD * self.records)
     }
 }
 
@@ -109,6 +116,7 @@ impl Store {
         }
         // Otherwise they would be counted, and then reported as well.
         ledger.report(|_| true).await?;
+        ledger.report_history(0).await?;
         let began = Instant::now();
         let (count, is_recorded) = self.count_into(ledger).await?;
         // Another node's count that overtakes ours may have begun too early, but the next cannot have.
@@ -125,11 +133,22 @@ impl Store {
         // The time is also what tells one count from the next.
         let now = Timestamp::now();
         let counted_at = Timestamp(now.0 + u64::from(now == before.counted_at));
-        let count = self.count(&before.account).await?;
+        // A history has many more records than roots, so it is read only when it seems too large.
+        let allowance = self.history_allowance(&before);
+        let has_history = before.history_bytes >= allowance;
+        let count = self.count_with(&before.account, has_history).await?;
+        // Deleted repositories keep their records for the grace, and have as large an allowance of their own.
+        let counted =
+            count.live_history_bytes + count.deleted_history_bytes.saturating_sub(allowance);
         let replace = |quota: Quota| {
             let used_bytes = count.bytes + quota.used_bytes.saturating_sub(before.used_bytes);
+            let history_bytes = match has_history {
+                true => counted + quota.history_bytes.saturating_sub(before.history_bytes),
+                false => quota.history_bytes,
+            };
             (quota.counted_at == before.counted_at).then_some(Quota {
                 used_bytes,
+                history_bytes,
                 counted_at,
                 next_count: Timestamp(0),
                 ..quota
@@ -139,15 +158,31 @@ impl Store {
     }
 
     pub(super) async fn count(&self, account: &str) -> Result<Count> {
-        let partitions = self.metadata().partitions();
-        let counts: Vec<_> = partitions.map(|each| self.count_in(each, account)).collect();
+        self.count_with(account, false).await
+    }
+
+    async fn count_with(&self, account: &str, has_history: bool) -> Result<Count> {
+        let count = |partition| async move {
+            let size = match self.0.count_history.get().filter(|_| has_history) {
+                Some(count) => count(self.metadata(), partition, account).await?,
+                None => HistorySize::default(),
+            };
+            let history = Count {
+                bytes: 0,
+                live_history_bytes: size.live_bytes,
+                deleted_history_bytes: size.deleted_bytes,
+                records: size.records,
+            };
+            Ok(self.count_in(partition, account).await?.plus(history))
+        };
+        let counts = Vec::from_iter(self.metadata().partitions().map(count));
         let counts = stream::iter(counts).buffer_unordered(PARTITIONS_AT_ONCE);
         counts.try_fold(Count::default(), |sum, count| ready(Ok(sum.plus(count)))).await
     }
 
     /// In each partition, an account's roots lie together, because of how its ids begin.
     async fn count_in(&self, partition: Partition, account: &str) -> Result<Count> {
-        let start = [&partition.0.to_be_bytes()[..], &RepositoryId::account_of(account)].concat();
+        let start = RepositoryId::start_of_all(partition, account);
         let (mut sizes, mut scanned) = (BTreeMap::<_, u64>::new(), 0_u32);
         // Parts come first, so that an upload which is completed meanwhile is not missed.
         let uploads = Part::open_sizes(self.metadata(), Key::new(partition).with(&start)).await?;
@@ -170,6 +205,10 @@ impl Store {
                 && !tenure.is_broken_off
         });
         let counted = sizes.values().zip(counts).filter(|(_, counts)| *counts);
-        Ok(Count { bytes: counted.map(|(size, _)| size).sum(), roots: scanned })
+        Ok(Count {
+            bytes: counted.map(|(size, _)| size).sum(),
+            records: scanned,
+            ..Count::default()
+        })
     }
 }

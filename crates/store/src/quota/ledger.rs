@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tessera_metadata::{Key, Metadata, Transaction};
+use tessera_metadata::{Key, Metadata, Meter, Transaction};
 use tokio::time::{Instant, timeout};
 
 use super::reservation::Reserved;
@@ -35,6 +35,8 @@ pub(super) struct Ledger {
     /// See [`RepositoryId::account`](crate::RepositoryId::account).
     account: Vec<u8>,
     pub(super) balance: Mutex<Balance>,
+    /// The history that was written through this node, and is not in the record yet.
+    pub(super) history: Meter,
     /// One report is made at a time, for all who wait, so that a node's own do not conflict.
     reporting: tokio::sync::Mutex<()>,
     /// Held while this node counts. It says when the last count began, and when the next may.
@@ -49,6 +51,8 @@ pub(super) struct Balance {
     writes: u64,
     /// Stored through this node, and not in the record yet.
     pub(super) unreported_bytes: u64,
+    /// The same for what unfinished uploads have left, less the files that have been finished.
+    pub(super) unfinished_bytes: i64,
     pub(super) reserved: Reserved,
 }
 
@@ -56,12 +60,13 @@ impl Balance {
     /// Whether enough has been stored to be worth a write of the record.
     pub(super) fn is_report_due(&self) -> bool {
         let quota = self.quota.as_ref();
-        quota.is_some_and(|quota| self.unreported_bytes > quota.limit_bytes / REPORTS_PER_QUOTA)
+        let bytes = self.unreported_bytes.max(self.unfinished_bytes.unsigned_abs());
+        quota.is_some_and(|quota| bytes > quota.limit_bytes / REPORTS_PER_QUOTA)
     }
 
     fn remember(&mut self, quota: Option<Quota>) {
         if quota.is_none() {
-            self.unreported_bytes = 0;
+            (self.unreported_bytes, self.unfinished_bytes) = (0, 0);
         }
         (self.quota, self.read_at) = (quota, Some(Instant::now()));
     }
@@ -71,11 +76,12 @@ impl Store {
     pub(super) fn ledger(&self, account: &[u8]) -> Arc<Ledger> {
         let new = || {
             let (metadata, account) = (self.metadata().clone(), account.to_vec());
-            let (balance, reporting, counting) = Default::default();
+            let (balance, history, reporting, counting) = Default::default();
             Ok::<_, Infallible>(Arc::new(Ledger {
                 metadata,
                 account,
                 balance,
+                history,
                 reporting,
                 counting,
             }))
@@ -106,9 +112,14 @@ impl Ledger {
         Ok(quota)
     }
 
+    /// Whether the record was last read long ago.
+    pub(super) fn is_stale(&self) -> bool {
+        self.balance.lock().read_at.is_none_or(|at| at.elapsed() >= REMEMBERED_FOR)
+    }
+
     /// Reads the record if it was last read long ago, and returns it if it did.
     pub(super) async fn refresh(&self) -> Option<Quota> {
-        if self.balance.lock().read_at.is_some_and(|at| at.elapsed() < REMEMBERED_FOR) {
+        if !self.is_stale() {
             return None;
         }
         let read = async {
@@ -126,13 +137,31 @@ impl Ledger {
     /// Adds to the record all that this node has stored, if that is `wanted` still when its turn comes.
     pub(super) async fn report(&self, wanted: fn(&Balance) -> bool) -> Result<()> {
         let _turn = self.reporting.lock().await;
-        let bytes = {
-            let balance = self.balance.lock();
-            if wanted(&balance) { balance.unreported_bytes } else { 0 }
+        let (unfinished, bytes) = {
+            let it = self.balance.lock();
+            if wanted(&it) { (it.unfinished_bytes, it.unreported_bytes) } else { (0, 0) }
         };
-        if bytes > 0 {
-            let add = |quota: Quota| Some(Quota { used_bytes: quota.used_bytes + bytes, ..quota });
-            self.update(add, bytes).await?;
+        if (unfinished, bytes) != (0, 0) {
+            let add = |quota: Quota| {
+                let used_bytes = quota.used_bytes + bytes;
+                Some(Quota { used_bytes, ..quota }.after_unfinished(unfinished))
+            };
+            if self.update(add, bytes).await? {
+                self.balance.lock().unfinished_bytes -= unfinished;
+            }
+        }
+        Ok(())
+    }
+
+    /// The same for its history, if that is over `least_bytes`.
+    pub(super) async fn report_history(&self, least_bytes: u64) -> Result<()> {
+        let _turn = self.reporting.lock().await;
+        let bytes = self.history.bytes();
+        if bytes > least_bytes {
+            let add =
+                |quota: Quota| Some(Quota { history_bytes: quota.history_bytes + bytes, ..quota });
+            self.update(add, 0).await?;
+            self.history.subtract(bytes);
         }
         Ok(())
     }

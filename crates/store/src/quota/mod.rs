@@ -8,10 +8,13 @@
 //! estimate, which errs only upwards. Each node keeps a ledger of what it has stored and has yet to
 //! report (`ledger.rs`), and of the files that are on their way (`reservation.rs`). Nothing is ever
 //! subtracted. Instead the roots are counted again before anyone is refused, and once a day (`count.rs`).
+//! Commits, trees and refs have an allowance of their own (`history.rs`), and so have unfinished uploads (`unfinished.rs`).
 
 mod count;
+mod history;
 mod ledger;
 mod reservation;
+mod unfinished;
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -25,6 +28,7 @@ use tessera_runtime::{Timestamp, patiently};
 use tokio::time::{Instant, timeout};
 
 pub use self::count::{ReadTenures, RepositoryOwner};
+pub use self::history::{CountHistory, Growth, HistorySize};
 use self::ledger::Ledger;
 pub(crate) use self::ledger::Ledgers;
 pub use self::reservation::Reservation;
@@ -52,6 +56,11 @@ pub struct Quota {
     pub counted_at: Timestamp,
     /// Earlier releases begin no count before this time. It is always written as zero.
     next_count: Timestamp,
+    /// What the last count of its history found, if there has been one, and what nodes have reported since.
+    pub history_bytes: u64,
+    /// What unfinished uploads had left at the time below.
+    unfinished_bytes: u64,
+    unfinished_at: Timestamp,
 }
 
 impl Record for Quota {
@@ -149,21 +158,34 @@ impl Store {
     pub async fn set_quota(&self, account: &str, limit_bytes: Option<u64>) -> Result<()> {
         let ledger = self.ledger(&RepositoryId::account_of(account));
         let (key, counted_at) = (ledger.key(), Timestamp::now());
-        let (mut transaction, mut quota) = (Transaction::new(key.partition()), None);
+        let mut quota = None;
         if let Some(limit_bytes) = limit_bytes {
             let (account, used_bytes) = (account.to_owned(), self.count(account).await?.bytes);
-            let new =
-                Quota { account, limit_bytes, used_bytes, counted_at, next_count: Timestamp(0) };
-            transaction.put(&key, quota.insert(new));
-        } else {
-            transaction.delete(&key);
+            let (next_count, history_bytes, unfinished_bytes, unfinished_at) = Default::default();
+            quota = Some(Quota {
+                account,
+                limit_bytes,
+                used_bytes,
+                counted_at,
+                next_count,
+                history_bytes,
+                unfinished_bytes,
+                unfinished_at,
+            });
         }
         loop {
             let earlier = self.metadata().get(&key).await?;
             if let Some(other) = earlier.as_ref().filter(|it| it.value.account != account) {
                 return Err(Error::QuotaOfAnother { other: other.value.account.as_str().into() });
             }
-            let mut attempt = transaction.clone();
+            let mut attempt = Transaction::new(key.partition());
+            match &mut quota {
+                Some(quota) => {
+                    quota.history_bytes = earlier.as_ref().map_or(0, |it| it.value.history_bytes);
+                    attempt.put(&key, quota);
+                }
+                None => attempt.delete(&key),
+            }
             self.metadata().take_turn(&mut attempt).await?;
             attempt.require(&key, earlier.map(|earlier| earlier.version));
             if self.commit(attempt).await?.is_some() {

@@ -48,6 +48,8 @@ pub(crate) struct UploadRecords {
     /// The pins that end with the write that asked for them.
     passing_pins: Arc<Mutex<Vec<Key<Pin>>>>,
     pub(crate) checked: Arc<Mutex<Checked>>,
+    /// Whether its new packs count against a quota until they are part of a file.
+    is_charged: bool,
 }
 
 impl Store {
@@ -58,7 +60,14 @@ impl Store {
     /// An upload that may have pins already. It relies on none of them.
     pub(crate) fn upload(&self, repository: RepositoryId, id: UploadId) -> UploadRecords {
         let (passing_pins, checked) = Default::default();
-        UploadRecords { store: self.clone(), repository, id, passing_pins, checked }
+        UploadRecords {
+            store: self.clone(),
+            repository,
+            id,
+            passing_pins,
+            checked,
+            is_charged: false,
+        }
     }
 }
 
@@ -67,6 +76,11 @@ impl UploadRecords {
     /// The same upload, which relies on these checks and adds to them.
     pub(crate) fn with_checks(self, checked: Arc<Mutex<Checked>>) -> Self {
         Self { checked, ..self }
+    }
+
+    /// The same upload, if it brings a user's bytes.
+    pub(crate) fn charged(self, is_charged: bool) -> Self {
+        Self { is_charged, ..self }
     }
 
     /// The same upload, relying on none of its checks. What that secures gets a pin of its own, and so

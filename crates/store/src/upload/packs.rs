@@ -6,6 +6,8 @@
 //! cell takes it. So no upload that reuses the pack can be acknowledged sooner either.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -138,6 +140,21 @@ impl UploadRecords {
             Some(renewed) => (None, renewed),
             None => (announced, provenance),
         };
+        let bytes = pack.parts.iter().map(|part| part.len() as u64).sum();
+        let admission = match self.is_charged {
+            true => self.store.admit_pack(self.repository, bytes).await,
+            false => Ok(()),
+        };
+        // Only its record says whether it is new, and so whether that refusal holds.
+        let announced = announced.filter(|_| admission.is_ok());
+        // Its object counts before it is written, since it stays for a while even if this is dropped.
+        let is_counted = AtomicBool::new(!self.is_charged);
+        let stage = |announced| {
+            if !is_counted.swap(true, Relaxed) {
+                self.store.note_unfinished(self.repository, bytes);
+            }
+            self.store.stage_announced(pack, announced)
+        };
         let (all, announced) = (pack.table.present(), Mutex::new(announced));
         self.store
             .patiently(|| async {
@@ -145,23 +162,27 @@ impl UploadRecords {
                 loop {
                     let announced = announced.lock().take();
                     let (mut candidate, replaced) = match announced {
-                        Some(announced) => {
-                            (self.store.stage_announced(pack, announced).await?, None)
-                        }
+                        Some(announced) => (stage(announced).await?, None),
                         None => {
                             match (self.rescue_inspected(&pack.hash, &all).await?, staged.take()) {
                                 (Rescue::Safe, None) => return Ok::<_, Error>(()),
                                 (Rescue::Safe, Some(loser)) => {
                                     self.store.discard(loser).await;
+                                    if self.is_charged {
+                                        self.store.note_finished(self.repository, bytes);
+                                    }
                                     return Ok(());
                                 }
                                 (Rescue::TooLate(replaced), Some(candidate)) => {
                                     (candidate, replaced)
                                 }
                                 (Rescue::TooLate(replaced), None) => {
+                                    if admission.is_err() {
+                                        self.store.admit_pack(self.repository, bytes).await?;
+                                    }
                                     let announced =
                                         self.store.announce_anyway(pack, provenance).await?;
-                                    (self.store.stage_announced(pack, announced).await?, replaced)
+                                    (stage(announced).await?, replaced)
                                 }
                             }
                         }

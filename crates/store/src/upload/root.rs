@@ -235,6 +235,9 @@ impl Secured {
         if purged.is_some() && origin != Origin::User {
             return Err(Error::Purged { sha256: *sha256 });
         }
+        if earlier.is_none() && origin != Origin::Import {
+            store.note_finished(repository, self.root.size);
+        }
         let mut root = self.root.clone();
         if let Some(Versioned { value: earlier, .. }) = earlier {
             if self.may_keep(earlier).await? {

@@ -81,6 +81,11 @@ pub(crate) struct Limits {
     #[arg(long, env = "TESSERA_UPLOAD_NICENESS", value_name = "N", default_value_t = 5)]
     #[arg(value_parser = clap::value_parser!(u8).range(..=19))]
     pub(crate) upload_niceness: u8,
+    /// How much metadata the commits, trees and tags of an account with a quota may take at most, in addition to a
+    /// ten-thousandth of that quota. Give every node the same
+    #[arg(long, env = "TESSERA_HISTORY_ALLOWANCE", value_name = "SIZE", default_value = "256MiB")]
+    #[arg(value_parser = parse_bytes)]
+    pub(crate) history_allowance: u64,
     /// How long one step of a read or write is repeated while an engine is unavailable
     #[arg(long, env = "TESSERA_PATIENCE", value_name = "TIME", default_value = "2m")]
     #[arg(value_parser = parse_duration)]

@@ -365,3 +365,15 @@ async fn a_prune_leaves_a_file_that_a_push_was_told_not_to_upload() -> Result<()
     model.commit("main", &[Edit::Large("best", &pushed[0].pointer)]).await?;
     ensure_file(&model, "main", "best", &noise(0, MIB)).await
 }
+
+#[tokio::test]
+async fn only_a_commit_that_adds_a_file_ends_the_wait_of_its_upload() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, file) = site.model_with("model", &noise(0, MIB)).await?;
+    ensure!(model.batch_upload(&file).await?.is_none());
+    model.commit("main", &[Edit::Inline("train.log", b"step 200")]).await?;
+    site.client.post(&model.api("super-squash/main"), &json!({})).await?;
+    model.push(Protocol::WholeFile, "main", PATH, noise(1, MIB)).await?;
+    site.node.operator.run(&KEEP_ONE).await?;
+    Ok(model.commit("main", &[Edit::Large("best.bin", &file)]).await.map(drop)?)
+}

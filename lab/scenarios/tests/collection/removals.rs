@@ -35,7 +35,7 @@ async fn ensure_pruned(model: &Repository, commit: &str) -> Result<()> {
     let refusal = model.resolve(commit, PATH).await.err().context("it is served")?;
     ensure!((refusal.status(), refusal.code()) == (Some(404), Some("Pruned")), "{refusal}");
     let refusal = model.create_tag("v1", commit).await.err().context("it was tagged")?;
-    ensure!(refusal.status() == Some(409) && refusal.to_string().contains(PATH), "{refusal}");
+    ensure!(refusal.status() == Some(422) && refusal.to_string().contains(PATH), "{refusal}");
     Ok(())
 }
 
@@ -228,4 +228,28 @@ async fn only_writers_get_a_dropped_file_by_its_hash_or_an_earlier_url() -> Resu
     bob.post(&model.api("lfs-files/duplicate"), &copy).await.ok();
     ensure!(bob.model("bob/own").large_files().await?.is_empty());
     Ok(())
+}
+
+#[tokio::test]
+async fn the_library_passes_off_no_other_version_as_a_pruned_or_blocked_file_or_its_tag()
+-> Result<()> {
+    const PROGRAM: &str = "\
+def fails(saying, call, **options):
+    try:
+        call('ada/model', **options)
+    except Exception as error:
+        assert saying in str(error), error
+    else:
+        assert False, f'{call.__name__} has succeeded'
+hub.snapshot_download('ada/model', local_dir='out')
+fails('pruned', hub.snapshot_download, revision=arguments[0], local_dir='out')
+fails('blocked', hub.hf_hub_download, filename='weights.bin', revision=arguments[1], local_dir='out')
+fails('pruned', api.create_tag, tag='best', revision=arguments[0], exist_ok=True)
+";
+    let site = Site::start().await?;
+    let pushed = checkpoints(&site.model("model").await?, 3).await?;
+    site.node.operator.run(&["prune", "ada/model", "--keep-last", "2"]).await?;
+    site.node.operator.run(&["block", "add", &pushed[1].pointer.sha256]).await?;
+    let commits = json!([pushed[0].commit, pushed[1].commit]);
+    RealClient::new(Kind::NEW, &site.user())?.python(PROGRAM, commits).await.map(drop)
 }

@@ -55,3 +55,18 @@ async fn a_readers_duplicate_has_no_object_that_a_squash_has_dropped() -> Result
     copy.run("git pull -q; git fsck --strict").await?;
     node.operator.run(&["check"]).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_push_may_still_delete_a_branch_once_the_history_has_used_up_its_allowance() -> Result<()>
+{
+    let node = Node::options().args(&["--history-allowance=100kB"]).start().await?;
+    let token = node.operator.create_token("ada").await?;
+    Client::new(&node.url).token(&token).model(MODEL).create(false).await?;
+    node.operator.run(&["quota", "set", "ada", "1MB"]).await?;
+    let clone = Checkout::with(&node, MODEL, &token, "").await?;
+    let push = "head -c 90000 /dev/urandom | base64 | git commit -q --allow-empty -F -
+        git push origin HEAD:refs/heads/side";
+    clone.run(push).await?;
+    ensure_refused(clone.run(push).await, &["commits, trees and tags"])?;
+    clone.run("git push origin :side").await.map(drop)
+}

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use lab_cluster::{Gate, LegacyHub, Node};
-use lab_driver::{Client, Edit, Protocol};
+use lab_driver::{Client, Edit, Protocol, Repository};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{ensure_file, eventually, overtake};
 use reqwest::Method;
@@ -54,6 +54,117 @@ async fn every_way_to_store_is_refused_at_the_quota_until_something_is_deleted()
     );
     operator.run(&["quota", "remove", "ada"]).await?;
     Ok(model.push(Protocol::WholeFile, "main", "b", noise(4, 5000)).await.map(drop)?)
+}
+
+/// A scene in which Ada's history may take a megabyte.
+async fn with_little_room_for_history() -> Result<Scene> {
+    let scene =
+        Scene::on(Node::options().args(&["--history-allowance=900kB"]).start().await?).await?;
+    scene.node.operator.run(&["quota", "set", "ada", "1GB"]).await?;
+    Ok(scene)
+}
+
+/// Adds to a history in one of three ways. The first two take 100 kB, or twice that with git's copy.
+async fn add_history(model: &Repository, way: &str, number: usize) -> lab_driver::Result<()> {
+    let text = String::from_iter(noise(number as u64, 50_000).iter().map(|it| format!("{it:02x}")));
+    let paths =
+        Vec::from_iter((0..1000).map(|it| format!("{number}/{}", &text[it * 100..][..100])));
+    match way {
+        "commits" => {
+            model.commit_after("main", None, &text, &[Edit::Inline(&paths[0], b"")]).await.map(drop)
+        }
+        "tags" => {
+            let tag = json!({ "tag": format!("v{number}"), "message": text });
+            model.client().post(&model.api("tag/main"), &tag).await.map(drop)
+        }
+        _ => model
+            .commit("main", &Vec::from_iter(paths.iter().map(|it| Edit::Inline(it, b""))))
+            .await
+            .map(drop),
+    }
+}
+
+#[tokio::test]
+async fn commits_tags_and_trees_are_refused_once_they_have_used_up_their_allowance() -> Result<()> {
+    for way in ["commits", "tags", "trees"] {
+        let scene = with_little_room_for_history().await?;
+        let (model, other) = (&scene.model, scene.ada.model("ada/other"));
+        other.create(true).await?;
+        model.commit("main", &[Edit::Inline("old", b"old")]).await?;
+        model.create_branch("old", "main").await?;
+        let mut made = 0;
+        while made < 20 && add_history(&other, way, made).await.is_ok() {
+            made += 1;
+        }
+        assert!((3..=11).contains(&made), "{made} writes of {way}");
+        assert_refused(add_history(model, way, made).await, 403, "commits, trees and tags");
+        assert_refused(model.create_branch("side", "main").await, 403, EXCEEDED);
+        assert_refused(other.duplicate("ada/copy").await, 403, EXCEEDED);
+        assert_refused(scene.ada.model("ada/new").create(true).await, 403, EXCEEDED);
+        scene.client(&["bob"]).await?.model("bob/model").create(true).await?;
+
+        // Whatever removes something passes, and so does a new name.
+        let names = json!({ "fromRepo": model.id(), "toRepo": "ada/renamed" });
+        scene.ada.post("/api/repos/move", &names).await?;
+        let model = &scene.ada.model("ada/renamed");
+        model.commit("main", &[Edit::Delete("old")]).await?;
+        model.delete_branch("old").await?;
+        let squash = async || scene.ada.post(&model.api("super-squash/main"), &json!({})).await;
+        squash().await?;
+        assert_refused(squash().await, 403, EXCEEDED);
+        other.delete().await?;
+        add_history(model, way, made).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn deleted_histories_use_up_a_second_allowance_until_they_are_collected() -> Result<()> {
+    let scene = with_little_room_for_history().await?;
+    let (other, mut made) = (scene.ada.model("ada/other"), 0);
+    while made < 40 && other.create(true).await.is_ok() {
+        add_history(&other, "tags", made).await?;
+        other.delete().await?;
+        made += 1;
+    }
+    assert!((15..=22).contains(&made), "{made} repositories");
+    scene.node.operator.run(&["gc", "run", "--grace", "0s"]).await?;
+    Ok(other.create(true).await?)
+}
+
+#[tokio::test]
+async fn unfinished_uploads_leave_at_most_twice_the_quota() -> Result<()> {
+    let scene = Scene::start().await?;
+    let set_quota = async || scene.node.operator.run(&["quota", "set", "ada", "3MiB"]).await;
+    set_quota().await?;
+    let leave_unfinished = async |seed| {
+        let content = lab_driver::Content::from(noise(seed, 2 * MIB));
+        scene.model.xet_upload("main").await?.add(&content.pointer().await, &content).await
+    };
+    leave_unfinished(1).await?;
+    leave_unfinished(2).await?;
+    assert_refused(leave_unfinished(3).await, 403, "unfinished uploads");
+    // What has been sent before can be finished, and that makes room for as much.
+    let first = scene.model.push(Protocol::Xet, "main", "a", noise(1, 2 * MIB)).await?;
+    scene.model.purge(&first.pointer.sha256).await?;
+    leave_unfinished(3).await?;
+    assert_refused(
+        scene.model.push(Protocol::WholeFile, "main", "b", noise(4, 2 * MIB)).await,
+        403,
+        EXCEEDED,
+    );
+    set_quota().await?;
+    Ok(scene.model.push(Protocol::WholeFile, "main", "b", noise(4, 2 * MIB)).await.map(drop)?)
+}
+
+#[tokio::test]
+async fn writes_that_leave_no_history_use_up_none_of_its_allowance() -> Result<()> {
+    let scene = with_little_room_for_history().await?;
+    for _ in 0..25 {
+        add_history(&scene.model, "tags", 0).await?;
+        scene.model.delete_tag("v0").await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
@@ -340,21 +451,4 @@ async fn a_quota_never_stops_migration() -> Result<()> {
     assert!(used.as_u64() > Some(MIB as u64));
     assert_eq!(used, node.operator.status().await?["logical_bytes"]);
     Ok(())
-}
-
-#[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_no_quota_bounds_a_history() {
-    let is_refused = async {
-        let scene = Scene::start().await?;
-        scene.node.operator.run(&["quota", "set", "ada", "100kB"]).await?;
-        let mut is_refused = false;
-        for number in 0..10 {
-            let tag = json!({ "tag": format!("v{number}"), "message": "long".repeat(25_000) });
-            let outcome = scene.ada.post(&scene.model.api("tag/main"), &tag).await;
-            is_refused |= outcome.is_err_and(|error| error.status() == Some(403));
-        }
-        anyhow::Ok(is_refused)
-    };
-    assert!(is_refused.await.unwrap(), "known issue");
 }

@@ -39,6 +39,7 @@ pub(super) fn settings(settings: &Settings, engines: &Engines) -> Result<tessera
         upload_disk_bytes: limits.upload_disk,
         spool_directory: settings.data.clone(),
         patience: limits.patience,
+        history_bytes: limits.history_allowance,
         ..tessera_store::Settings::default()
     })
 }

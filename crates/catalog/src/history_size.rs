@@ -1,0 +1,76 @@
+//! Counts what an account's commits, trees and refs take in the metadata store, for its quota.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use tessera_metadata::{Key, Metadata, Partition, Record};
+use tessera_store::{HistorySize, RepositoryId, Result, Retired};
+
+use crate::incarnation::Incarnation;
+use crate::paths::LastAdded;
+use crate::tree::Node;
+use crate::{Commit, DeletedHead, Pending, Ref, TagMessage, TagObject};
+
+/// The size of one account's records, among the tables that it has been given.
+pub(crate) struct Tally<'a> {
+    metadata: &'a Metadata,
+    partition: Partition,
+    /// How the account's ids begin. Another's may begin so too.
+    start: Vec<u8>,
+    /// Its incarnations, and whether each has a name.
+    ids: BTreeMap<RepositoryId, bool>,
+    size: HistorySize,
+}
+
+impl Tally<'_> {
+    pub(crate) async fn add<R: Record + Send + 'static>(&mut self) -> Result<()> {
+        let mut records = self.metadata.scan_all(Key::<R>::new(self.partition).with(&self.start));
+        while let Some((key, record)) = records.try_next().await? {
+            let id = RepositoryId::leading(key.suffix());
+            let Some(&is_named) = id.and_then(|id| self.ids.get(&id)) else { continue };
+            let value = postcard::to_stdvec(&record.value).expect("records serialize");
+            let HistorySize { live_bytes, deleted_bytes, records } = &mut self.size;
+            *if is_named { live_bytes } else { deleted_bytes } +=
+                (R::TABLE.len() + key.suffix().len() + value.len()) as u64;
+            *records = records.saturating_add(1);
+        }
+        Ok(())
+    }
+}
+
+/// See [`tessera_store::CountHistory`].
+pub(crate) async fn count(
+    metadata: &Metadata,
+    partition: Partition,
+    account: &str,
+) -> Result<HistorySize> {
+    let start = RepositoryId::start_of_all(partition, account);
+    let (mut names, mut ids) =
+        (metadata.scan_all(Key::<Incarnation>::new(partition).with(&start)), Vec::new());
+    while let Some((key, name)) = names.try_next().await? {
+        ids.extend(RepositoryId::leading(key.suffix()).filter(|_| name.value.0.owner() == account));
+    }
+    if ids.is_empty() {
+        return Ok(HistorySize::default());
+    }
+    let retired = Vec::from_iter(ids.iter().map(RepositoryId::key::<Retired>));
+    let pending = Vec::from_iter(ids.iter().map(RepositoryId::key::<Pending>));
+    let (retired, pending) =
+        futures::try_join!(metadata.get_many(&retired), metadata.get_many(&pending))?;
+    let are_named = retired
+        .into_iter()
+        .zip(pending)
+        .map(|(retired, pending)| retired.is_none_or(|it| it.value.is_fence) && pending.is_none());
+    let ids = ids.into_iter().zip(are_named).collect();
+    let mut tally = Tally { metadata, partition, start, ids, size: HistorySize::default() };
+    tally.add::<Incarnation>().await?;
+    tally.add::<Commit>().await?;
+    tally.add::<Node>().await?;
+    tally.add::<LastAdded>().await?;
+    tally.add::<Ref>().await?;
+    tally.add::<DeletedHead>().await?;
+    tally.add::<TagMessage>().await?;
+    tally.add::<TagObject>().await?;
+    tally.add_git_records().await?;
+    Ok(tally.size)
+}
