@@ -79,6 +79,19 @@ impl Route {
         Ok(gateway.hub.new_name(&caller, &self.name).await?)
     }
 
+    /// The repository that its name has led to since a rename. Git follows no redirect of a POST.
+    async fn open_renamed(
+        &self,
+        gateway: &Shared,
+        head: &Parts,
+    ) -> Result<Option<(Caller, Repository)>> {
+        let Some(name) = self.new_name(gateway, head).await? else { return Ok(None) };
+        let renamed = Self { name, ..*self };
+        let caller = renamed.caller(gateway, head, git_access(self.service)).await?;
+        let opened = gateway.hub.open_for_git(&caller, &renamed.name, self.service).await?;
+        Ok(Some((caller, opened)))
+    }
+
     fn reply(&self, body: impl Into<Body>) -> Response {
         let part = if self.is_advertisement { "advertisement" } else { "result" };
         let kind = format!("application/x-{}-{part}", self.service.name());
@@ -142,7 +155,11 @@ async fn serve(gateway: &Shared, route: &Route, mut head: Parts, body: Body) -> 
         refuse_forgery(&head)?;
         let caller = route.caller(gateway, &head, git_access(route.service)).await?;
         let mut body = Incoming::new(body).of_stranger(caller.is_anonymous());
-        let repository = match gateway.hub.open_for_git(&caller, &route.name, route.service).await {
+        let opened = gateway.hub.open_for_git(&caller, &route.name, route.service).await;
+        let (caller, repository) = match opened {
+            Err(error) if error.is_refusal() && !route.is_advertisement => {
+                route.open_renamed(gateway, &head).await?.ok_or(error)?
+            }
             Err(error) if error.is_refusal() => {
                 let Some(new) = route.new_name(gateway, &head).await? else {
                     return Err(error.into());
@@ -155,7 +172,7 @@ async fn serve(gateway: &Shared, route: &Route, mut head: Parts, body: Body) -> 
                 )
                 .await;
             }
-            opened => opened?,
+            opened => (caller, opened?),
         };
         let version = head.headers.get("git-protocol").and_then(|it| it.to_str().ok());
         let is_version_two = version.is_some_and(|it| it.split(':').any(|it| it == "version=2"));
@@ -165,12 +182,22 @@ async fn serve(gateway: &Shared, route: &Route, mut head: Parts, body: Body) -> 
                 let start = gateway.hub.git_refs(&repository).await?.advertisement(service);
                 body_of(Reply { start, pack: None }).await?
             }
-            (false, Service::Push) => push(gateway, &caller, &repository, &mut body).await?.into(),
+            (false, Service::Push) => {
+                push(gateway, (route, &head), (caller, repository), &mut body).await?.into()
+            }
             (false, Service::Fetch) => {
                 let text = FetchBody::read(&head.headers, &mut body).await?.text;
                 try_charge(8 * text.len()).await?;
                 let command = Command::parse(&text).map_err(HubError::from)?;
-                body_of(gateway.hub.git_fetch(&caller, &repository, &command).await?).await?
+                let reply = match gateway.hub.git_fetch(&caller, &repository, &command).await {
+                    Err(error) if error.is_refusal() => {
+                        let (caller, renamed) =
+                            route.open_renamed(gateway, &head).await?.ok_or(error)?;
+                        gateway.hub.git_fetch(&caller, &renamed, &command).await?
+                    }
+                    reply => reply?,
+                };
+                body_of(reply).await?
             }
         }))
     });
@@ -209,8 +236,8 @@ async fn body_of(Reply { start, pack }: Reply) -> Result<Body> {
 
 async fn push(
     gateway: &Shared,
-    caller: &Caller,
-    to: &Repository,
+    (route, head): (&Route, &Parts),
+    (caller, to): (Caller, Repository),
     body: &mut Incoming,
 ) -> Result<Vec<u8>> {
     let PushStart { commands, start, length } = PushStart::read(body).await?;
@@ -232,10 +259,20 @@ async fn push(
         pack = pack.and_then(|mut pack| pack.write(&bytes).map(|()| pack));
         piece = body.next_to_keep().await?;
     }
+    // Its client has decided how long it took to arrive.
+    let (caller, to) =
+        route.open_renamed(gateway, head).await.ok().flatten().unwrap_or((caller, to));
     let refusals = match pack {
-        Ok(pack) => gateway.hub.git_push(caller, to, &commands, pack).await.map_err(git_words),
+        Ok(pack) => gateway.hub.git_push(&caller, &to, &commands, pack).await.map_err(git_words),
         Err(refusal) => Err(git_words(refusal)),
     };
     let for_all = |words: String| vec![Some(words); commands.updates.len()];
-    Ok(commands.report(&refusals.unwrap_or_else(for_all)))
+    let mut refusals = refusals.unwrap_or_else(for_all);
+    if refusals.iter().any(Option::is_some)
+        && route.new_name(gateway, head).await.is_ok_and(|it| it.is_some_and(|it| it != to.name))
+    {
+        let words = "the repository was renamed during this push: run it again";
+        refusals.iter_mut().flatten().for_each(|it| words.clone_into(it));
+    }
+    Ok(commands.report(&refusals))
 }

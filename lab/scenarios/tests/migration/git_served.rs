@@ -282,6 +282,28 @@ async fn a_push_that_is_overtaken_is_refused_and_can_be_merged() -> Result<()> {
 }
 
 #[tokio::test]
+async fn git_is_never_told_that_a_renamed_repository_is_missing() -> Result<()> {
+    let it = Native::start().await?;
+    let (clone, http) = (it.clone("").await?, reqwest::Client::new());
+    let post = |path: &str| http.post(format!("{}/{path}", it.node.url)).bearer_auth(&it.token);
+    let rename = async {
+        let names = json!({ "fromRepo": MODEL, "toRepo": "ada/new", "type": "model" });
+        let request = post("api/repos/move").header("content-type", "application/json");
+        Ok(request.body(names.to_string()).send().await?.error_for_status()?)
+    };
+    let gate = it.node.gates.close("push-before-storing")?;
+    let (pushed, _) = overtake(gate, clone.push_note("one", ""), rename).await?;
+    ensure_refused(pushed.map(drop), &["renamed during this push"])?;
+    // Git sends a POST to the name that it has been shown the refs under, and follows no redirect.
+    let head = clone.run("git push -q; git rev-parse HEAD").await?;
+    let fetch = post(&format!("{MODEL}/git-upload-pack"));
+    let reply = fetch.body(format!("0032want {head}\n00000009done\n")).send().await?;
+    ensure!(reply.url().path().contains(MODEL), "it was redirected");
+    ensure!(reply.bytes().await?.starts_with(b"0008NAK\nPACK"));
+    Ok(())
+}
+
+#[tokio::test]
 async fn no_branch_gets_a_large_file_that_is_absent_or_is_purged_meanwhile() -> Result<()> {
     let it = Native::start().await?;
     let (clone, before) = (it.clone("").await?, it.model.info("main").await?["sha"].clone());
