@@ -12,7 +12,7 @@ Two tables hold the evidence, from format level six on.
 | Table | Holds | Written by |
 |---|---|---|
 | `disks-compared` | For each disk, the start at which it was last compared. No entry means never. | The leader, after it has stored that comparison's doubts |
-| `doubted-copy` | For one copy, what must be checked, what failed, and since when its disk is at fault | A comparison, a scrub, or a read whose mend has failed |
+| `doubted-copy` | For one copy, what must be checked, what failed, and when its disk was first and last at fault | A comparison, a scrub, or a read whose mend has failed |
 
 A copy counts if its disk answers, its start is the compared one, and it has no doubt. One function checks a volume, for the scrub, the comparison and the retry of a doubt.
 A doubt names up to 16 objects, so a lost call costs one more read and not one of 64 GiB. It is tried again after a pause that doubles. If the disk is still at fault after `repair_after`, the volume moves, and that disk is its last choice for 30 days.
@@ -31,9 +31,11 @@ These were reasoned about, and not built.
 - **Holding a repair up while both its witnesses await a comparison.** See [what is left of that bug](bugs/two_unseen_rollbacks_hide_a_pack.md).
 - **Letting one compared holder suffice for a repair,** which would end the wait for `give-up` after two losses. A clone can be compared while a writer still reaches the original, so that is unsafe for an open volume.
 
-## A wrong guess
+## Wrong guesses
 
 The first version read a witness's evidence after the listings. The witness could lose the object, be listed, and be mended and recorded in between. That is `BUG_EVIDENCE_READ_LATE`.
+
+It also moved a volume once its doubt was older than `repair_after`. Reading a full volume again takes 23 minutes, so a restart in the middle of a scrub would have moved one. The time now runs from the first failure to the last.
 
 ## Costs
 

@@ -3,7 +3,8 @@
  * A node, whose table of disks may be of any age, opens a volume on the disk and writes to it. The operator orders
  * a drain. The worker that leads reads that order, then counts the disk's volumes, and moves any that it finds.
  *
- * Once the disk is called drained, no write may be acknowledged that has a copy on it. Each -DBUG_* breaks that. */
+ * Once the disk is called drained, no write may be acknowledged that has a copy on it. Each -DBUG_* breaks that.
+ * So a volume that names it afterwards has no acknowledged object, and its repair needs no second listing. */
 bool isDraining, isNamed, isSealed, isHeld, isDrained;
 
 active proctype writer() {

@@ -7,6 +7,7 @@
 **Cause.** A node reads the table of disks in the background, and only when it writes. So it chose three disks from a table that was older than the drain, and opened a volume on them.
 When a second of the three was lost, one holder was left, and repair needs the listings of two. We saw that state, and infer the order of events from the node's log.
 
-**Fix.** Before it opens a volume, a node reads those three disks' records again if they are over 250 ms old, and chooses anew if one is leaving. Reading them every time failed the test of what a thousand disks cost. That test writes in no time, so it does not count these reads. A node that stalls between that read and its commit for a whole drain can still do it.
+**Fix.** Before it opens a volume, a node reads those three disks' records again if they are over 250 ms old, and chooses anew if one is leaving. Reading them every time failed the test of what a thousand disks cost. That test writes in no time, so it does not count these reads.
+A node that stalls between that read and its commit for a whole drain can still open one. But the drained disk refuses it, so no write to it is ever acknowledged (`models/disk_drain.pml`). The worker's report therefore remembers the order under which each disk was drained, and the repair of such a volume waits for no second listing. That memory ends when the disk is given up.
 
-**Test.** `no_volume_is_opened_on_a_disk_that_was_drained_since_the_table_was_read`.
+**Test.** `no_volume_is_opened_on_a_disk_that_was_drained_since_the_table_was_read`, `a_volume_that_a_stalled_node_opens_on_a_drained_disk_waits_for_no_lost_holder`.

@@ -96,8 +96,8 @@ pub struct Doubt {
     pub scope: Scope,
     /// What has failed. Without one, the check only waits for a disk.
     pub cause: Option<String>,
-    /// Since when the disk itself has been at fault, so that another could do better.
-    pub failing_since: Option<Timestamp>,
+    /// When the disk itself was first and last at fault, so that another could do better.
+    pub failures: Option<(Timestamp, Timestamp)>,
 }
 
 impl Record for Doubt {
@@ -109,7 +109,7 @@ impl Record for Doubt {
 impl Doubt {
     /// A doubt for which nothing has failed.
     pub fn new(volume: VolumeId, disk: DiskId, scope: Scope) -> Self {
-        Self { volume, disk, scope, cause: None, failing_since: None }
+        Self { volume, disk, scope, cause: None, failures: None }
     }
 
     /// Where the doubt of this copy is.
@@ -134,7 +134,10 @@ impl Doubt {
             let both = Self {
                 scope: known.scope.and(self.scope.clone()),
                 cause: self.cause.clone().or(known.cause),
-                failing_since: known.failing_since.or(self.failing_since),
+                failures: match (known.failures, self.failures) {
+                    (Some((first, _)), Some((_, last))) => Some((first, last)),
+                    (earlier, later) => earlier.or(later),
+                },
                 ..known
             };
             if Reserve::lend_to(metadata.put_if(&key, version, &both)).await?.is_committed() {

@@ -96,6 +96,34 @@ impl VolumeRecord {
         Ok(metadata.scan_table::<Self>().map_ok(|(_, record)| record).try_collect().await?)
     }
 
+    /// Every volume whose record can be read, and what is wrong with each of the others.
+    pub async fn all_that_are_sound(metadata: &Metadata) -> Result<(Vec<Self>, Vec<String>)> {
+        use tessera_metadata::Error::DamagedRecord;
+        let (mut sound, mut damaged) = (Vec::new(), Vec::new());
+        match metadata.scan_table::<Self>().map_ok(|(_, it)| it.value).try_collect().await {
+            Err(DamagedRecord { .. }) => {}
+            all => return Ok((all?, damaged)),
+        }
+        for table in metadata.partitions().map(Key::<Self>::new) {
+            let keys = match metadata.scan_all(table.clone()).try_collect::<Vec<_>>().await {
+                Err(DamagedRecord { .. }) => {
+                    metadata.keys_at_one_instant(&table).try_concat().await?
+                }
+                all => {
+                    sound.extend(all?.into_iter().map(|(_, it)| it.value));
+                    continue;
+                }
+            };
+            for key in keys {
+                match metadata.get(&key).await {
+                    Err(error @ DamagedRecord { .. }) => damaged.push(error.to_string()),
+                    found => sound.extend(found?.map(|it| it.value)),
+                }
+            }
+        }
+        Ok((sound, damaged))
+    }
+
     /// Seals a volume in its record. Its holders take writes until they have [read](crate::Disk::follow) that.
     pub async fn seal(metadata: &Metadata, id: VolumeId, epoch: u64) -> Result<()> {
         while let Some(seen) = Self::read(metadata, id).await?.filter(|it| !it.value.is_sealed) {

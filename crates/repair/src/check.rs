@@ -16,7 +16,8 @@ use crate::fleet::Fleet;
 use crate::refill::{CALL_TIME, Listing, Listings, is_beyond_mending, union};
 use crate::{Need, Repair, within};
 
-/// Once a copy's failures have taken this long, the rest of it is left in doubt.
+/// Once a disk has failed so many objects of a copy, or taken this long over them, the rest is left in doubt.
+const MOST_FAILURES: usize = 64;
 const LONGEST_FAILING: Duration = Duration::from_secs(180);
 
 /// What went wrong with one object of one copy.
@@ -92,7 +93,7 @@ impl Check<'_> {
             };
             return doubt.raise(&self.ledger).await.map(|()| false);
         };
-        let (mut passes, mut failing_for) = (true, Duration::ZERO);
+        let (mut flaws, mut failures, mut failing_for) = (0, 0, Duration::ZERO);
         let throttle = Throttle::new(Some(self.repair.settings.scrub_bytes_per_second));
         for (name, bytes) in union(&self.listings) {
             if own.objects.get(&name) == Some(&bytes) && !scope.reads(&name) {
@@ -101,6 +102,10 @@ impl Check<'_> {
             throttle.admit(bytes).await;
             let began = Instant::now();
             let Err(flaw) = self.make_sound((disk, own), &name, bytes).await else { continue };
+            flaws += 1;
+            if !matches!(flaw, Flaw::Lost) {
+                (failures, failing_for) = (failures + 1, failing_for + began.elapsed());
+            }
             let doubt = waiting(Scope::of(&name));
             let doubt = match flaw {
                 Flaw::OfDisk(error) => failing(doubt, format!("{name}: {error}")),
@@ -113,18 +118,18 @@ impl Check<'_> {
             };
             let (volume, cause) = (self.volume.id, &doubt.cause);
             tracing::warn!(%volume, %disk, cause, "a copy could not be checked or mended");
-            if !fault::planted("BUG_FAILED_CHECK_COUNTS") {
+            // By then the doubt is of the whole copy.
+            if flaws <= MOST_FAILURES && !fault::planted("BUG_FAILED_CHECK_COUNTS") {
                 doubt.raise(&self.ledger).await?;
             }
-            (passes, failing_for) = (false, failing_for + began.elapsed());
-            if failing_for > LONGEST_FAILING {
+            if failures >= MOST_FAILURES || failing_for > LONGEST_FAILING {
                 return waiting(scope).raise(&self.ledger).await.map(|()| false);
             }
         }
         if !self.has_witness().await {
             return waiting(Scope::Listing).raise(&self.ledger).await.map(|()| false);
         }
-        Ok(passes)
+        Ok(flaws == 0)
     }
 
     async fn make_sound(
@@ -176,5 +181,6 @@ impl Check<'_> {
 }
 
 fn failing(doubt: Doubt, cause: String) -> Doubt {
-    Doubt { cause: Some(cause), failing_since: Some(Timestamp::now()), ..doubt }
+    let now = Timestamp::now();
+    Doubt { cause: Some(cause), failures: Some((now, now)), ..doubt }
 }

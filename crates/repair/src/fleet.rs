@@ -19,7 +19,12 @@ pub(crate) struct Fleet {
     /// Only the worker that leads reads the evidence.
     pub(crate) compared: Compared,
     pub(crate) doubts: BTreeMap<(VolumeId, DiskId), Doubt>,
+    pub(crate) drained: Drained,
 }
+
+/// The order under which each draining disk was once counted with no volume. It has taken no write since
+/// (`models/disk_drain.pml`).
+pub(crate) type Drained = BTreeMap<DiskId, u64>;
 
 /// Each of a volume's disks, with whether it answers, has been given up, and is complete.
 pub(crate) type Circumstances = Vec<(DiskId, [bool; 3])>;
@@ -96,6 +101,14 @@ impl Fleet {
         complete.filter(|it| !self.is_given_up(*it))
     }
 
+    /// Whether the volume was opened on a disk that had been drained, so that no write to it was ever acknowledged.
+    pub(crate) fn was_never_taken(&self, volume: &VolumeRecord, epoch: u64) -> bool {
+        let is_drained =
+            |id| self.get(id).is_some_and(|it| self.drained.get(&id) == Some(&it.order));
+        let mut first_holders = volume.holders.iter().filter(|it| it.since.number == 1);
+        volume.id.epoch == epoch && first_holders.any(|it| it.is_complete && is_drained(it.disk))
+    }
+
     pub(crate) fn is_compared(&self, id: DiskId) -> bool {
         self.starts.get(&id).is_some_and(|start| self.compared.covers(id, *start))
     }
@@ -104,10 +117,13 @@ impl Fleet {
         self.doubts.get(&(volume, disk))
     }
 
-    /// Whether this disk has failed to check or mend its copy for so long.
+    /// Whether this disk has failed to check or mend its copy for so long. One failure never lasts any time,
+    /// however long the next check takes, so a restart in the middle of a scrub moves nothing.
     pub(crate) fn has_failed(&self, volume: VolumeId, disk: DiskId, time: Duration) -> bool {
-        let since = self.doubt(volume, disk).and_then(|it| it.failing_since);
-        since.is_some_and(|since| time.is_zero() || has_passed(since, time))
+        let failures = self.doubt(volume, disk).and_then(|it| it.failures);
+        failures.is_some_and(|(first, last)| {
+            Duration::from_millis(last.0.saturating_sub(first.0)) >= time
+        })
     }
 
     /// If these change, so may the outcome of a copy or a check.

@@ -127,10 +127,11 @@ impl Repair {
         loop {
             let next_round = Instant::now() + round;
             let turn = async {
-                let asked = self.ask_disks(&mut watch).await?;
+                let mut asked = self.ask_disks(&mut watch).await?;
                 let is_due = scanned_at
                     .is_none_or(|it| it.elapsed() >= leading.time_between_scans())
                     || standings(&asked.fleet) != standings(&leading.tables.fleet);
+                asked.fleet.drained.clone_from(&leading.tables.fleet.drained);
                 leading.tables.fleet = asked.fleet.into();
                 if is_due {
                     leading.scan().await?;
@@ -170,14 +171,14 @@ impl Leading {
     }
 
     async fn scan(&mut self) -> Result<()> {
-        let volumes = VolumeRecord::all(&self.repair.metadata).await?;
-        let mut volumes = Vec::from_iter(volumes.into_iter().map(|it| it.value));
+        let (mut volumes, damaged) =
+            VolumeRecord::all_that_are_sound(&self.repair.metadata).await?;
         volumes.sort_by_key(|it| it.id);
         let named = volumes.iter().flat_map(VolumeRecord::disks);
         for disk in BTreeSet::from_iter(named.filter(|it| self.tables.fleet.get(*it).is_none())) {
             self.repair.enter_unknown(disk).await?;
         }
-        self.tables.volumes = volumes.into();
+        (self.tables.volumes, self.tables.damaged) = (volumes.into(), damaged.into());
         Ok(())
     }
 
@@ -250,7 +251,7 @@ impl Leading {
     }
 
     fn start_what_is_due(&mut self) {
-        let (Tables { fleet, volumes }, now) = (self.tables.clone(), Instant::now());
+        let (Tables { fleet, volumes, .. }, now) = (self.tables.clone(), Instant::now());
         let repair_after = self.repair.settings.repair_after;
         self.shunned.retain(|_, until| *until > now);
         let shunned = self.shunned.keys().copied().collect();
@@ -307,16 +308,22 @@ impl Leading {
         self.tasks.spawn(Reserve::lend_to(async move { (id, work.await) }));
     }
 
-    async fn report(&self) -> Result<()> {
+    async fn report(&mut self) -> Result<()> {
         let failure = |doubt: &Doubt| {
             let Doubt { volume, disk, cause, .. } = doubt;
-            self.tables.volume(*volume).filter(|it| it.is_complete_on(*disk))?;
+            self.tables
+                .volume(*volume)
+                .filter(|it| it.is_complete_on(*disk) && self.tables.fleet.answers(*disk))?;
             Some(format!("volume {volume} on disk {disk}: {}", cause.as_ref()?))
         };
         let problem = self.setbacks.values().next().map(|it| it.problem.clone());
         let problem = problem.or_else(|| self.tables.fleet.doubts.values().find_map(failure));
-        let survey =
-            Survey::of(&self.tables.fleet, &self.tables.volumes, self.running.len(), problem);
-        self.repair.publish(survey, &self.tables).await
+        let problem = self.tables.damaged.first().cloned().or(problem);
+        let survey = Survey::of(&self.tables, self.running.len(), problem);
+        let drained = self.repair.publish(survey, &self.tables).await?;
+        if drained != self.tables.fleet.drained {
+            Arc::make_mut(&mut self.tables.fleet).drained = drained;
+        }
+        Ok(())
     }
 }

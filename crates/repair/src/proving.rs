@@ -24,7 +24,7 @@ const LEAST_COMPARISONS: usize = 4;
 const DISKS_PER_COMPARISON: usize = 16;
 const VOLUMES_AT_ONCE: usize = 4;
 const RETRIES_AT_ONCE: usize = 8;
-/// The pause between the checks of a copy doubles so many times from one round, or fewer if its disk is not at fault.
+/// The pause between the checks of a copy doubles so many times from one round, or fewer if it is short and no disk is at fault.
 const MOST_DOUBLINGS: (u32, u32) = (9, 3);
 /// A disk that has lost a volume for failing it is remembered for this long, so that it is not given it back.
 const FAILURE_MEMORY: Duration = Duration::from_secs(30 * 86_400);
@@ -94,10 +94,10 @@ impl Proving {
         }
         let mut doubts = BTreeMap::new();
         for seen in Doubt::all(&ledger).await? {
-            let Doubt { volume, disk, failing_since, .. } = seen.value;
+            let Doubt { volume, disk, failures, .. } = seen.value;
             let is_held = |it: &VolumeRecord| it.held_since(disk).is_some();
             let is_remembered = !tables.fleet.is_given_up(disk)
-                && failing_since.is_some_and(|since| !has_passed(since, FAILURE_MEMORY));
+                && failures.is_some_and(|(_, last)| !has_passed(last, FAILURE_MEMORY));
             // The table may be older than the doubt.
             let stands = is_remembered
                 || tables.volume(volume).is_some_and(is_held)
@@ -118,7 +118,10 @@ impl Proving {
 
     /// The volumes must have been read after the disks said when they started.
     pub(crate) fn start_what_is_due(&mut self, repair: &Repair, tables: &Tables, round: Duration) {
-        self.start_comparisons(repair, tables);
+        // A comparison vouches for all of a disk's volumes.
+        if tables.damaged.is_empty() {
+            self.start_comparisons(repair, tables);
+        }
         self.start_retries(repair, tables, round);
     }
 
@@ -155,10 +158,11 @@ impl Proving {
             let (circumstances, last) =
                 (fleet.circumstances(volume), self.attempts.get(&volume.id));
             let last = last.filter(|it| it.circumstances == circumstances);
-            let most_doublings = match doubts.iter().any(|it| it.failing_since.is_some()) {
-                true => MOST_DOUBLINGS.0,
-                false => MOST_DOUBLINGS.1,
-            };
+            let most_doublings =
+                match doubts.iter().any(|it| it.failures.is_some() || it.scope == Scope::Bytes) {
+                    true => MOST_DOUBLINGS.0,
+                    false => MOST_DOUBLINGS.1,
+                };
             let is_resting =
                 |it: &Attempt| it.ended_at.elapsed() < round * (1 << it.count.min(most_doublings));
             if self.retrying.len() >= RETRIES_AT_ONCE {
@@ -187,7 +191,7 @@ impl Proving {
 impl Repair {
     /// Once this has succeeded, each copy on the disk is whole or in doubt.
     async fn compare(&self, tables: &Tables, disk: DiskId) -> Result<()> {
-        let Tables { fleet, volumes } = tables;
+        let Tables { fleet, volumes, .. } = tables;
         let mut held = Vec::from_iter(volumes.iter().filter(|it| it.held_since(disk).is_some()));
         // Their writes are the latest, and so the likeliest to be lost.
         held.sort_by_key(|it| it.is_sealed);

@@ -1,8 +1,8 @@
 //! Brings one volume onto the disks of its plan, in the order of `models/volume.pml`.
 //!
 //! Invariant (saved): a volume is sealed in its record and then at each holder, before that holder is listed.
-//! A disk becomes complete only after it has read back all that two complete holders listed. A holder is
-//! dropped only in the same write, which is on condition of the record that was sealed.
+//! A disk becomes complete only after it has read back all that two complete holders listed, unless one
+//! holder never took the volume. A holder is dropped only in the same write, which is on condition of the record that was sealed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -83,6 +83,7 @@ impl Repair {
 
         let doubt = match unsent {
             Some(name) => Some(format!("no disk can send {name}; run `tessera check`")),
+            None if fleet.was_never_taken(record, self.epoch) => None,
             None => doubt(fleet, record, &listings),
         };
         let next = conclude(record.next(self.epoch), plan, &listings, doubt.is_none());

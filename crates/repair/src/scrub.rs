@@ -35,6 +35,8 @@ pub(crate) struct Tables {
     pub(crate) fleet: Arc<Fleet>,
     /// In the order of their ids.
     pub(crate) volumes: Arc<Vec<VolumeRecord>>,
+    /// Why some volumes are not among them.
+    pub(crate) damaged: Arc<Vec<String>>,
 }
 
 impl Tables {
@@ -65,7 +67,7 @@ impl Repair {
     /// Returns whether more is due.
     async fn scrub_due(
         &self,
-        Tables { fleet, volumes }: &Tables,
+        Tables { fleet, volumes, .. }: &Tables,
         interval_ms: u64,
     ) -> Result<bool> {
         let (key, now) = (Key::<ScrubbedUntil>::new(Partition(0)), Timestamp::now().0);

@@ -11,7 +11,7 @@ use tessera_places::{Member, choose};
 use tessera_runtime::Timestamp;
 
 use crate::Repair;
-use crate::fleet::Fleet;
+use crate::fleet::{Drained, Fleet};
 use crate::scrub::{ScrubbedUntil, Tables};
 
 /// A report that has not changed is written again after this long, to show that someone is watching.
@@ -121,6 +121,7 @@ struct Report {
     disks: BTreeMap<DiskId, (u64, DiskState)>,
     /// How each was then. A worker of level five leaves this empty.
     standings: BTreeMap<DiskId, Standing>,
+    drained: Drained,
 }
 
 /// A count of a disk's volumes holds only while this stays the same.
@@ -157,17 +158,17 @@ impl Record for Report {
 
 impl Survey {
     pub(crate) fn of(
-        fleet: &Fleet,
-        volumes: &[VolumeRecord],
+        Tables { fleet, volumes, damaged }: &Tables,
         moving: usize,
         problem: Option<String>,
     ) -> Self {
         let mut with = [0; COPIES + 1];
         volumes.iter().for_each(|it| with[fleet.copies(it).min(COPIES)] += 1);
         Self {
-            volumes: volumes.len() as u64,
+            volumes: (volumes.len() + damaged.len()) as u64,
             short_of_copies: volumes.iter().filter(|it| fleet.proved_copies(it) < COPIES).count()
-                as u64,
+                as u64
+                + damaged.len() as u64,
             one_copy: with[1],
             no_copy: with[0],
             moving: moving as u64,
@@ -178,9 +179,11 @@ impl Survey {
 
 #[tessera_runtime::boxed]
 impl Repair {
-    pub(crate) async fn publish(&self, survey: Survey, tables: &Tables) -> Result<()> {
+    pub(crate) async fn publish(&self, survey: Survey, tables: &Tables) -> Result<Drained> {
+        // A record that cannot be read may name any disk.
+        let unknown = tables.damaged.len() as u64;
         let mut disks =
-            BTreeMap::from_iter(tables.fleet.members().map(|it| (it.id, (0, it.state))));
+            BTreeMap::from_iter(tables.fleet.members().map(|it| (it.id, (unknown, it.state))));
         for disk in tables.volumes.iter().flat_map(VolumeRecord::disks) {
             disks.entry(disk).and_modify(|(count, _)| *count += 1);
         }
@@ -192,12 +195,20 @@ impl Repair {
             damaged_copies: last.totals.damaged_copies + done.damaged_copies,
             unmendable_copies: last.totals.unmendable_copies + done.unmendable_copies,
         };
-        let report =
-            Report { at: last.at, survey, totals, disks, standings: standings(&tables.fleet) };
+        // A release of level five changes a disk's state without a new order.
+        let has_orders = self.metadata.has_format(FormatLevel::SIX).await?;
+        let is_drained = |it: &&DiskRecord| {
+            has_orders
+                && it.state == DiskState::Draining
+                && (disks[&it.id].0 == 0 || last.drained.get(&it.id) == Some(&it.order))
+        };
+        let drained = tables.fleet.members().filter(is_drained).map(|it| (it.id, it.order));
+        let (drained, standings) = (drained.collect(), standings(&tables.fleet));
+        let report = Report { at: last.at, survey, totals, disks, standings, drained };
         if report != last || tessera_jobs::has_passed(last.at, REPORT_INTERVAL) {
-            self.metadata.put(&key, &Report { at: Timestamp::now(), ..report }).await?;
+            self.metadata.put(&key, &Report { at: Timestamp::now(), ..report.clone() }).await?;
         }
-        Ok(())
+        Ok(report.drained)
     }
 }
 

@@ -221,7 +221,11 @@ impl Store {
         let list = async |cell| {
             if search == Search::Thorough || !self.objects().has_volumes(cell) {
                 let listing = self.objects().list(cell, &prefix).map_ok(|(object, _)| object);
-                return listing.try_collect::<Vec<_>>().await.ok();
+                // A listing takes two holders of every volume, but an object can be read from one.
+                match listing.try_collect::<Vec<_>>().await {
+                    Err(_) if self.objects().has_volumes(cell) => {}
+                    listing => return listing.ok(),
+                }
             }
             let entries = self.metadata().scan_all(Trashed::prefix(self.metadata(), pack, cell));
             entries.map_ok(|(_, entry)| entry.value.object).try_collect().await.ok()

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tessera_disk::{Compared, DiskRecord, Error, Request, VolumeRecord};
+use tessera_disk::{Compared, DiskRecord, Doubt, Error, Request, Scope, VolumeRecord};
+use tessera_metadata::{Key, Record};
 use tessera_objects::Error as MediumError;
-use tessera_repair::{Condition, Order, older_disk_servers};
+use tessera_repair::{Condition, Order, Settings, older_disk_servers};
+use tessera_runtime::Timestamp;
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -299,5 +301,67 @@ fn a_disk_server_of_an_earlier_release_is_named_until_it_is_restarted_or_silent(
         cluster.repairer(NEVER);
         sleep(AFTER / 2).await;
         assert!(older().await.is_empty());
+    });
+}
+
+#[test]
+fn a_failure_moves_nothing_while_the_check_that_follows_it_is_still_running() {
+    simulate(1, None, async {
+        let cluster = Cluster::of(4).await;
+        let volume = cluster.volume([0, 1, 2], "a", 5).await;
+        let (now, cause) = (Timestamp::now(), Some("it has restarted".into()));
+        let doubt = Doubt::new(volume.id, cluster.id(0), Scope::Bytes);
+        Doubt { cause, failures: Some((now, now)), ..doubt }
+            .raise(&cluster.metadata)
+            .await
+            .unwrap();
+        let settings =
+            Settings { repair_after: AFTER, scrub_bytes_per_second: 1, ..Settings::default() };
+        cluster.repairer_with(Arc::new(cluster.clone()), settings);
+        sleep(2 * AFTER).await;
+        assert_eq!(cluster.short().await, 1);
+        sleep(2 * AFTER).await;
+        assert_eq!((cluster.short().await, cluster.record(volume.id).await), (0, volume));
+    });
+}
+
+#[test]
+fn a_volume_that_a_stalled_node_opens_on_a_drained_disk_waits_for_no_lost_holder() {
+    simulate(1, None, async {
+        let cluster = Cluster::of(5).await;
+        let leader = cluster.repairer(NEVER);
+        cluster.order(Order::Drain { disks: vec!["m0".into()] }).await.unwrap();
+        sleep(AFTER / 4).await;
+        leader.abort();
+        cluster.open([0, 1, 2].map(|it| cluster.id(it))).await;
+        cluster.cut.lock().extend([0, 1]);
+        cluster.repairer(NEVER);
+        sleep(4 * AFTER).await;
+        cluster.assert_whole().await;
+        assert_eq!(cluster.status().await.disks[0].state, Condition::Drained);
+    });
+}
+
+#[test]
+fn a_damaged_record_shows_and_holds_up_the_end_of_a_drain_but_no_other_volume() {
+    /// Its fields are not those of a volume.
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Garbage([u8; 20]);
+
+    impl Record for Garbage {
+        const TABLE: &'static str = VolumeRecord::TABLE;
+    }
+
+    simulate(1, None, async {
+        let cluster = Cluster::of(4).await;
+        let volume = cluster.volume([0, 1, 2], "a", 2).await;
+        let partition = VolumeRecord::key(&cluster.metadata, volume.id).partition();
+        cluster.metadata.put(&Key::new(partition).with("x"), &Garbage([255; 20])).await.unwrap();
+        cluster.repairer(NEVER);
+        cluster.order(Order::Drain { disks: vec!["m0".into()] }).await.unwrap();
+        sleep(AFTER).await;
+        let status = cluster.status().await;
+        assert_eq!((cluster.files(3).await.len(), status.disks[0].state), (2, Condition::Draining));
+        assert!(status.survey.problem.unwrap().contains("damaged"));
     });
 }

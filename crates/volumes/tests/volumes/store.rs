@@ -9,7 +9,7 @@ use futures::{TryStreamExt, stream};
 use tessera_catalog::Catalog;
 use tessera_collector::{Collector, Depth, Options, Report};
 use tessera_copies::{Copies, Order};
-use tessera_disk::{Connector, DiskRecord, VolumeRecord};
+use tessera_disk::{Connector, DiskId, DiskRecord, VolumeRecord};
 use tessera_metadata::Partition;
 use tessera_objects::{Bucket, Cell, MemoryBucket, Objects, Owner};
 use tessera_runtime::{ErrorKind, Throttle};
@@ -254,6 +254,29 @@ async fn a_bad_frame_in_every_copy_harms_only_the_files_that_need_it_and_goes_wi
     }
     let records: Vec<_> = store.metadata().scan_table::<PackRecord>().try_collect().await.unwrap();
     assert!(records.iter().all(|(_, it)| !it.value.damaged && it.value.object_bytes < 1_000_000));
+    assert!(read_whole(&store, &kept).await == bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_is_recovered_from_the_trash_although_some_volume_cannot_be_listed() {
+    let cluster = Cluster::start(3).await;
+    let (store, repository) = (store_on(&cluster, &[]), repository());
+    let (kept, bytes) = write_two_that_overlap(&store, repository).await;
+    purge_all_but(&store, repository, &kept).await;
+    let (before, options) =
+        (cluster.files(0).await, Options { grace: Duration::from_secs(60), ..Options::default() });
+    let collect = async || collector(&store).collect(&options, &Throttle::default()).await.unwrap();
+    collect().await;
+    sleep(Duration::from_secs(61)).await;
+    assert_eq!(collect().await.compacted_packs, 1);
+    for file in cluster.files(0).await.into_iter().filter(|it| !before.contains(it)) {
+        for (_, files) in &cluster.machines {
+            files.delete(&file).await.unwrap();
+        }
+    }
+    let away = VolumeRecord::new(0, [1, 2, 3].map(DiskId));
+    cluster.metadata.put(&VolumeRecord::key(&cluster.metadata, away.id), &away).await.unwrap();
+    assert_eq!(damaged_files(&store).await, 0);
     assert!(read_whole(&store, &kept).await == bytes);
 }
 
