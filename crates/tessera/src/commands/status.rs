@@ -96,7 +96,10 @@ fn describe(status: &Status) -> String {
     }
     if nodes.iter().any(|node| node.format_level > *format_level) {
         let older = nodes.iter().filter(|node| node.format_level <= *format_level).count();
-        let older = counted(older as u64, "older node");
+        let older = match older {
+            0 if disks.is_some() => "the older disk servers, which the nodes' logs name".to_owned(),
+            _ => counted(older as u64, "older node"),
+        };
         lines.push(format!("Upgrading     new formats wait for {older}"));
     }
     lines.extend(problems.iter().map(|problem| format!("PROBLEM       {problem}")));
