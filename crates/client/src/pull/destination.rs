@@ -19,7 +19,8 @@ use parking_lot::Mutex;
 use tessera_chunking::Sha256;
 use tessera_runtime::compute;
 
-use super::partial::{Partial, Writer};
+use super::partial::{Partial, is_being_pulled};
+use super::roll::roll_of;
 use crate::stamp::Stamp;
 use crate::{Error, Result};
 
@@ -56,7 +57,9 @@ impl Destination {
             names.map(|name| name.to_string_lossy().to_lowercase()).collect();
         let partials = paths.iter().map(|&path| {
             let mut names = (0..).map(|attempt| partial_path(path, attempt));
-            let free = names.find(|name| taken.insert(name.to_lowercase()));
+            let free = names.find(|name| {
+                [name, &roll_of(name)].iter().all(|it| taken.insert(it.to_lowercase()))
+            });
             (path.to_owned(), free.expect("only so many names are taken"))
         });
         Arc::new(Self {
@@ -77,8 +80,8 @@ impl Destination {
     }
 
     /// The partial files that are on the disk already, as paths from the top.
-    pub(super) fn partials_on_disk(&self) -> Vec<&str> {
-        let partials = self.partials.values().map(String::as_str);
+    pub(super) fn partials_on_disk(&self) -> Vec<String> {
+        let partials = self.partials.values().flat_map(|name| [name.clone(), roll_of(name)]);
         partials.filter(|partial| self.top.join(partial).symlink_metadata().is_ok()).collect()
     }
 
@@ -137,26 +140,22 @@ impl Target {
                 made => made.map_err(Error::file(&folder))?,
             }
         }
-        let partial = Partial::open(self.partial_location(), &self.location)?;
+        let partial = Partial::open(top, &self.destination.partials[&self.path], &self.location)?;
         // Another pull may have finished the file since we looked, and it is not to be fetched twice.
         let file_id = |stamp: Option<Stamp>| stamp.map(|stamp| stamp.file_id);
         let is_replaced = file_id(Stamp::at(&self.location)) != file_id(self.before);
-        if is_replaced && partial.is_locked && partial.length()? == 0 {
-            fs::remove_file(&partial.path).map_err(Error::file(&partial.path))?;
+        if is_replaced && (partial.is_local() || self.before.is_none()) && partial.length()? == 0 {
+            partial.discard()?;
             return Err(Error::Busy(self.location.clone()));
         }
         Ok(partial)
     }
 
-    pub(super) fn writer(&self) -> Writer {
-        Writer::of(&self.partial_location())
+    pub(super) fn is_being_pulled(&self) -> bool {
+        is_being_pulled(&self.destination.top, &self.destination.partials[&self.path])
     }
 
-    fn partial_location(&self) -> PathBuf {
-        self.destination.top.join(&self.destination.partials[&self.path])
-    }
-
-    /// The same for a task, since opening may copy a large file.
+    /// Like [`Self::open_partial`], for a task, since opening may copy a large file.
     pub(super) async fn open_partial_off_thread(&self) -> Result<Partial> {
         let target = self.clone();
         compute(move || target.open_partial()).await
@@ -168,9 +167,11 @@ impl Target {
         if let Some(other) = self.other_name(&verified) {
             return Err(Error::SameFile(other.to_owned(), self.path.clone()));
         }
-        partial.rename(&self.location)?;
-        let metadata = partial.file.metadata().map_err(Error::file(&self.location))?;
-        verified.add(&self.path, Stamp::of(&metadata));
+        partial.rename()?;
+        // If another machine has replaced it already, it has no stamp, and is verified again.
+        if let Ok(metadata) = partial.file.metadata() {
+            verified.add(&self.path, Stamp::of(&metadata));
+        }
         Ok(())
     }
 

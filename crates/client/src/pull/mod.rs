@@ -10,6 +10,7 @@ mod destination;
 mod nearby;
 mod partial;
 mod reader;
+mod roll;
 mod source;
 mod whole;
 
@@ -25,7 +26,6 @@ use tokio::time::{Instant, sleep};
 pub(crate) use self::destination::PARTIAL_SUFFIX;
 use self::destination::{Destination, Target};
 use self::nearby::Nearby;
-use self::partial::Writer;
 use self::source::Source;
 use crate::chunk_api::ChunkApi;
 use crate::repository::{check_outside_git, check_path, from_top};
@@ -168,7 +168,9 @@ impl Client {
             return Ok(destination);
         }
         // What looks like our partial file may be a file of the commit, which an earlier pull brought.
-        let committed = self.entries(repository, commit, &destination.partials_on_disk()).await?;
+        let found = destination.partials_on_disk();
+        let found = Vec::from_iter(found.iter().map(String::as_str));
+        let committed = self.entries(repository, commit, &found).await?;
         let others: Vec<&str> = committed.iter().map(|entry| entry.path.as_str()).collect();
         Ok(Destination::new(&pull.destination, &paths, &others))
     }
@@ -229,14 +231,11 @@ impl Session<'_> {
 
     async fn wait_for(&self, target: &Target, busy: &Error) {
         let (settings, start) = (self.client.settings(), Instant::now());
-        let (mut seen, mut since, mut is_announced) = (Writer::None, start, false);
+        let mut is_announced = false;
         loop {
             sleep(LOOK_INTERVAL).await;
-            match target.writer() {
-                Writer::None => return,
-                writer if writer != seen => (seen, since) = (writer, Instant::now()),
-                Writer::Unknown(_) if since.elapsed() > settings.stall_timeout => return,
-                _ => {}
+            if !target.is_being_pulled() {
+                return;
             }
             if !is_announced && start.elapsed() > SILENT_WAIT {
                 let doing = "waiting for a file";

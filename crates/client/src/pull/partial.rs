@@ -1,8 +1,8 @@
 //! The hidden file that holds a download until it is whole.
 //!
-//! Invariant (exact): no two pulls write to one file. A lock sees to that where locks can be trusted.
-//! Elsewhere each pull makes a file of its own under the same name, with a copy of what was there,
-//! and only the pull whose file still has that name can finish.
+//! Invariant (exact): no two pulls write to one file, and a pull names only the file that it wrote. On a
+//! disk of this machine a lock sees to that. On any other, neither locks nor inode numbers can be trusted, so
+//! each pull writes under a name that no other will use.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
@@ -10,15 +10,23 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use rustix::fs::{OFlags, fstatfs};
+use rustix::fs::{OFlags, statfs};
 use tessera_runtime::random;
 
-use super::PARTIAL_SUFFIX;
-use crate::stamp::Stamp;
+use super::roll::{Roll, roll_of};
 use crate::{Error, Result};
 
-/// NFS, Lustre, SMB, CIFS and FUSE. Each can be mounted so that other machines do not see its locks.
-const SHARED_FILE_SYSTEMS: [u32; 5] = [0x6969, 0x0bd0_0bd0, 0xfe53_4d42, 0xff53_4d42, 0x6573_5546];
+/// ext4, XFS, Btrfs, ZFS, F2FS, bcachefs, tmpfs and overlays. Other machines may write to any other kind.
+const LOCAL_FILE_SYSTEMS: [u32; 8] = [
+    0xef53,
+    0x5846_5342,
+    0x9123_683e,
+    0x2fc1_2fc1,
+    0xf2f5_2010,
+    0xca45_1a4e,
+    0x0102_1994,
+    0x794c_7630,
+];
 
 /// A partial download. What it holds when opened is only a guess: it may be of another version, or torn by a
 /// crash.
@@ -26,106 +34,98 @@ const SHARED_FILE_SYSTEMS: [u32; 5] = [0x6969, 0x0bd0_0bd0, 0xfe53_4d42, 0xff53_
 pub(super) struct Partial {
     pub(super) file: File,
     pub(super) path: PathBuf,
-    /// Whether a lock keeps every other pull out.
-    pub(super) is_locked: bool,
+    target: PathBuf,
+    /// It has none if a lock keeps every other pull out.
+    roll: Option<Roll>,
     /// Guards the file's position. Writers would take turns anyway, but spinning in the kernel.
     writing: Mutex<()>,
 }
 
-/// Who is writing a partial file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Writer {
-    None,
-    /// A pull that holds its lock.
-    Alive,
-    /// Locks cannot be trusted here, so only a change of this stamp shows that a pull is at it.
-    Unknown(Option<Stamp>),
-}
-
-impl Writer {
-    pub(super) fn of(path: &Path) -> Self {
-        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
-        let Ok(file) = File::options().read(true).custom_flags(flags).open(path) else {
-            return Self::None;
-        };
-        match file.try_lock_shared() {
-            Err(TryLockError::WouldBlock) => Self::Alive,
-            Ok(()) if !is_on_a_shared_disk(&file) => Self::None,
-            _ => Self::Unknown(Stamp::at(path)),
-        }
-    }
+/// Whether a pull holds the lock that goes with the partial file of this `name`, below `top`.
+pub(super) fn is_being_pulled(top: &Path, name: &str) -> bool {
+    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
+    [name, &roll_of(name)].into_iter().any(|name| {
+        let file = File::options().read(true).custom_flags(flags).open(top.join(name));
+        file.is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    })
 }
 
 impl Partial {
-    /// Opens or creates the partial file of `target`, and keeps other pulls out of it.
-    pub(super) fn open(path: PathBuf, target: &Path) -> Result<Self> {
-        Self::open_with(File::try_lock, path, target)
+    /// Opens or creates the partial file of `target`, whose usual `name` is a path from `top`.
+    pub(super) fn open(top: &Path, name: &str, target: &Path) -> Result<Self> {
+        let disk = target.parent().and_then(|folder| statfs(folder).ok());
+        match disk.is_some_and(|disk| LOCAL_FILE_SYSTEMS.contains(&(disk.f_type as u32))) {
+            true => Self::open_locked(top.join(name), target),
+            false => Self::open_own(&top.join(roll_of(name)), target),
+        }
     }
 
-    fn open_with(
-        try_lock: fn(&File) -> std::result::Result<(), TryLockError>,
-        path: PathBuf,
-        target: &Path,
-    ) -> Result<Self> {
-        // Writing to a link, hard or symbolic, would change some other file.
-        if path.symlink_metadata().is_ok_and(|found| !found.is_file() || found.nlink() > 1) {
-            fs::remove_file(&path).map_err(Error::file(&path))?;
-        }
+    fn open_locked(path: PathBuf, target: &Path) -> Result<Self> {
+        remove_link(&path)?;
         let mut options = File::options();
         options.read(true).write(true).create(true).custom_flags(OFlags::NOFOLLOW.bits() as i32);
         let file = options.open(&path).map_err(Error::file(&path))?;
-        let locking = try_lock(&file);
-        // Another pull may also have finished with it between our opening and our locking.
-        if matches!(locking, Err(TryLockError::WouldBlock)) || !is_at(&file, &path) {
-            return Err(Error::Busy(target.to_owned()));
+        match file.try_lock() {
+            Err(TryLockError::Error(cause)) => Err(Error::file(&path)(cause)),
+            // Another pull may have finished with it between our opening and our locking.
+            Ok(()) if is_at(&file, &path) => {
+                Ok(Self { file, path, target: target.into(), roll: None, writing: Mutex::new(()) })
+            }
+            _ => Err(Error::Busy(target.to_owned())),
         }
-        let is_locked = locking.is_ok() && !is_on_a_shared_disk(&file);
-        let file = match is_locked {
-            true => file,
-            false => replace_with_copy(file, &path).map_err(|error| match error.kind() {
-                io::ErrorKind::AlreadyExists | io::ErrorKind::NotFound => {
-                    Error::Busy(target.to_owned())
-                }
-                _ => Error::file(&path)(error),
-            })?,
-        };
-        Ok(Self { file, path, is_locked, writing: Mutex::new(()) })
     }
 
-    /// Gives this very file the name `target`.
-    pub(super) fn rename(&self, target: &Path) -> Result<()> {
-        if self.is_locked {
-            return fs::rename(&self.path, target).map_err(Error::file(target));
+    fn open_own(roll_path: &Path, target: &Path) -> Result<Self> {
+        remove_link(roll_path)?;
+        let roll = Roll::open(roll_path).map_err(Error::file(roll_path))?;
+        let mut roll = roll.ok_or_else(|| Error::Busy(target.to_owned()))?;
+        let (file, path) = roll.add(random()).map_err(Error::file(roll_path))?;
+        Ok(Self { file, path, target: target.into(), roll: Some(roll), writing: Mutex::new(()) })
+    }
+
+    /// Whether the disk is this machine's own, so that a file's number tells it from another.
+    pub(super) fn is_local(&self) -> bool {
+        self.roll.is_none()
+    }
+
+    /// Gives this very file its target's name.
+    pub(super) fn rename(&self) -> Result<()> {
+        if !self.is_local() {
+            // Other machines see only what has been written back.
+            self.file.sync_data().map_err(|cause| self.failure(&self.path, cause))?;
         }
-        // This also fails if another machine has removed the file, whose number may be in use again.
-        self.file.sync_data().map_err(Error::file(&self.path))?;
-        // Another pull may take the name at any moment, so we look again under one that only we know.
-        let aside = self.path.with_file_name(format!(".{:016x}{PARTIAL_SUFFIX}", random::<u64>()));
-        if is_at(&self.file, &self.path) && fs::rename(&self.path, &aside).is_ok() {
-            let is_ours = is_at(&self.file, &aside);
-            let renamed = is_ours.then(|| fs::rename(&aside, target));
-            if !matches!(renamed, Some(Ok(()))) {
-                fs::rename(&aside, &self.path).ok();
-            }
-            if let Some(renamed) = renamed {
-                return renamed.map_err(Error::file(target));
-            }
+        fs::rename(&self.path, &self.target).map_err(|cause| self.failure(&self.target, cause))?;
+        self.roll.iter().for_each(Roll::tidy);
+        Ok(())
+    }
+
+    /// Call it if another pull has finished the target.
+    pub(super) fn discard(self) -> Result<()> {
+        fs::remove_file(&self.path).map_err(|cause| self.failure(&self.path, cause))?;
+        self.roll.iter().for_each(Roll::tidy);
+        Ok(())
+    }
+
+    /// A pull that has finished the target removes the partial files that stood idle meanwhile.
+    fn failure(&self, path: &Path, cause: io::Error) -> Error {
+        match self.is_local() || self.path.exists() {
+            true => Error::file(path)(cause),
+            false => Error::Busy(self.target.clone()),
         }
-        Err(Error::Busy(target.to_owned()))
     }
 
     /// Another handle to the file, at its start. Nothing may be written while it is read.
     pub(super) fn reader(&self) -> Result<File> {
         let rewound = self.file.try_clone().and_then(|mut file| file.rewind().map(|()| file));
-        rewound.map_err(Error::file(&self.path))
+        rewound.map_err(|cause| self.failure(&self.path, cause))
     }
 
     pub(super) fn length(&self) -> Result<u64> {
-        Ok(self.file.metadata().map_err(Error::file(&self.path))?.len())
+        Ok(self.file.metadata().map_err(|cause| self.failure(&self.path, cause))?.len())
     }
 
     pub(super) fn set_length(&self, length: u64) -> Result<()> {
-        self.file.set_len(length).map_err(Error::file(&self.path))
+        self.file.set_len(length).map_err(|cause| self.failure(&self.path, cause))
     }
 
     /// Writes each piece at its offset. Pieces that adjoin go in one call.
@@ -145,47 +145,63 @@ impl Partial {
         };
         let mut runs =
             pieces.chunk_by(|(offset, bytes), next| offset + bytes.len() as u64 == next.0);
-        runs.try_for_each(write).map_err(Error::file(&self.path))
+        runs.try_for_each(write).map_err(|cause| self.failure(&self.path, cause))
     }
 }
 
-fn is_on_a_shared_disk(file: &File) -> bool {
-    fstatfs(file).is_ok_and(|disk| SHARED_FILE_SYSTEMS.contains(&(disk.f_type as u32)))
+/// Writing to a link, hard or symbolic, would change some other file.
+fn remove_link(path: &Path) -> Result<()> {
+    match path.symlink_metadata().is_ok_and(|found| !found.is_file() || found.nlink() > 1) {
+        true => fs::remove_file(path).map_err(Error::file(path)),
+        false => Ok(()),
+    }
 }
 
 fn is_at(file: &File, path: &Path) -> bool {
     matches!((file.metadata(), path.metadata()), (Ok(ours), Ok(named)) if ours.ino() == named.ino())
 }
 
-fn replace_with_copy(mut found: File, path: &Path) -> io::Result<File> {
-    fs::remove_file(path)?;
-    let mut own = File::options().read(true).write(true).create_new(true).open(path)?;
-    // Where it works, the lock spares the work of a second pull on this machine.
-    own.try_lock().ok();
-    // What cannot be copied is fetched.
-    io::copy(&mut found, &mut own).ok();
-    Ok(own)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn without_locks_a_second_pull_resumes_from_the_first_and_shares_no_file_with_it() {
-        let folder = tempfile::tempdir().unwrap();
-        let (path, target) = (folder.path().join("partial"), folder.path().join("file"));
-        let no_locks = |_: &File| Err(TryLockError::Error(io::ErrorKind::Unsupported.into()));
-        let open = || Partial::open_with(no_locks, path.clone(), &target).unwrap();
-        let first = open();
-        first.write(&[(0, b"same ")]).unwrap();
-        let second = open();
-        second.write(&[(5, b"new")]).unwrap();
-        first.write(&[(5, b"old")]).unwrap();
+    /// The lock of another machine's pull does not show, as if it had been given up.
+    fn open_on_another_machine(folder: &Path) -> Partial {
+        let partial = Partial::open_own(&folder.join("roll"), &folder.join("file")).unwrap();
+        partial.roll.as_ref().unwrap().file.unlock().unwrap();
+        partial
+    }
 
-        assert!(matches!(first.rename(&target), Err(Error::Busy(_))));
-        second.rename(&target).unwrap();
-        assert_eq!(fs::read(&target).unwrap(), b"same new");
+    #[test]
+    fn on_a_shared_disk_each_pull_names_only_what_it_wrote() {
+        let folder = tempfile::tempdir().unwrap();
+        let named = || fs::read(folder.path().join("file")).unwrap();
+        let first = open_on_another_machine(folder.path());
+        first.write(&[(0, b"same ")]).unwrap();
+        let second = open_on_another_machine(folder.path());
+        second.set_length(8).unwrap();
+        first.write(&[(5, b"old")]).unwrap();
+        first.rename().unwrap();
+        assert_eq!(named(), b"same old");
+
+        second.write(&[(5, b"new")]).unwrap();
+        second.rename().unwrap();
+        assert_eq!(named(), b"same new");
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn on_a_shared_disk_a_pull_takes_over_from_an_idle_one_and_leaves_nothing_behind() {
+        let folder = tempfile::tempdir().unwrap();
+        let idle = open_on_another_machine(folder.path());
+        idle.write(&[(0, b"start")]).unwrap();
+        let (roll, target) = (folder.path().join("roll"), folder.path().join("file"));
+        let next = Partial::open_own(&roll, &target).unwrap();
+        assert!(matches!(Partial::open_own(&roll, &target), Err(Error::Busy(_))));
+        next.rename().unwrap();
+
+        assert!(matches!(idle.rename(), Err(Error::Busy(_))));
+        assert_eq!(fs::read(target).unwrap(), b"start");
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     }
 }
