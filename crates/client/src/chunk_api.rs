@@ -38,6 +38,8 @@ enum Line {
     Error {
         message: String,
         retryable: bool,
+        /// What the same error would have had as an answer of its own.
+        status: Option<u16>,
     },
     #[serde(other)]
     StillWorking,
@@ -152,12 +154,7 @@ impl ChunkApi {
         let (transport, body) = (&self.client.transport, [Bytes::from(shard.encode())]);
         let attempt = || async {
             let request = showing(prefix, self.request(Method::POST, "/v2/shards").await?);
-            let mut answer = match transport.send_body(request, &body, BodyKind::Shard).await {
-                Err(Error::Answer { status: 400 | 404 | 409 | 410, message }) => {
-                    return Err(Error::Refused(message));
-                }
-                answer => answer?,
-            };
+            let mut answer = transport.send_body(request, &body, BodyKind::Shard).await?;
             let mut unread = Vec::new();
             while let Some(piece) = transport.piece(&mut answer).await? {
                 unread.extend_from_slice(&piece);
@@ -166,18 +163,19 @@ impl ChunkApi {
                     match serde_json::from_slice(&line).map_err(Error::garbled)? {
                         Line::StillWorking => {}
                         Line::Result => return Ok(()),
-                        Line::Error { message, retryable: false } => {
-                            return Err(Error::Refused(message));
-                        }
-                        Line::Error { message, .. } => {
-                            return Err(Error::Answer { status: 503, message });
+                        Line::Error { message, retryable, status } => {
+                            let status = status.unwrap_or(if retryable { 503 } else { 400 });
+                            return Err(Error::Answer { status, message });
                         }
                     }
                 }
             }
             Err(Error::garbled("it ends before the verdict on the upload"))
         };
-        transport.retry("finishing the upload", attempt).await
+        transport.retry("finishing the upload", attempt).await.map_err(|error| match error {
+            Error::Answer { status: 400 | 404 | 409 | 410, message } => Error::Refused(message),
+            error => error,
+        })
     }
 
     /// Says that no shard will follow. If this fails, the hub ends the upload by its timer.

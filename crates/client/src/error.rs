@@ -69,6 +69,16 @@ pub enum Error {
         "the commit may or may not have been made: look with `tessera log` before you push again"
     )]
     CommitInDoubt,
+    /// A push made its branch, and then failed.
+    #[error(
+        "{cause}. The branch {branch} has been made, and may lack these files: push again, or delete it"
+    )]
+    BranchLeft {
+        /// Its name.
+        branch: String,
+        /// Why the commit failed.
+        cause: Box<Self>,
+    },
     /// The hub says that its own copy is damaged.
     #[error("{0}")]
     Damaged(String),
@@ -155,6 +165,7 @@ impl Error {
                 _ => ErrorKind::Invalid,
             },
             Self::Connection(_) | Self::Stalled(_) | Self::Garbled(_) => ErrorKind::Retry,
+            Self::BranchLeft { cause, .. } => cause.kind(),
             Self::CommitInDoubt => ErrorKind::OutcomeUnknown,
             Self::Mismatch(_) | Self::Damaged(_) => ErrorKind::Corrupt,
             Self::File { cause, .. } => match cause.kind() {

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tessera_chunking::{Hash, Sha256};
+use tessera_runtime::ErrorKind;
 
 use crate::repository::check_path;
 use crate::{Client, Error, Repository, Result};
@@ -92,8 +93,48 @@ impl Client {
         revision: &str,
         limit: usize,
     ) -> Result<Vec<Commit>> {
-        let revision = self.spell_out(repository, revision).await?;
-        let mut url = self.api_url(repository, &["commits", &revision]);
+        match revision {
+            HEAD => {
+                self.branch_log(repository, &self.spell_out(repository, HEAD).await?, limit).await
+            }
+            _ => self.log_at(repository, revision, limit).await,
+        }
+    }
+
+    /// The same for a branch. Its bare name may mean a tag, so that is tried only with a hub that does
+    /// not know the full name.
+    async fn branch_log(
+        &self,
+        repository: &Repository,
+        branch: &str,
+        limit: usize,
+    ) -> Result<Vec<Commit>> {
+        let is_unknown =
+            |error: &Error| error.kind() == ErrorKind::NotFound || error.status() == Some(400);
+        let short = branch.strip_prefix("refs/heads/").unwrap_or(branch);
+        let missing = match self.log_at(repository, &format!("refs/heads/{short}"), limit).await {
+            Err(error) if is_unknown(&error) => error,
+            log => return log,
+        };
+        match self.log_at(repository, &format!("refs/tags/{short}"), 1).await {
+            Err(error) if is_unknown(&error) => self.log_at(repository, branch, limit).await,
+            tag => tag.and(Err(missing)),
+        }
+    }
+
+    /// The commit at which a branch stands now.
+    pub(crate) async fn head(&self, repository: &Repository, branch: &str) -> Result<String> {
+        let newest = self.branch_log(repository, branch, 1).await?.pop();
+        Ok(newest.ok_or_else(|| Error::NoFiles(format!("{repository}@{branch}")))?.id)
+    }
+
+    async fn log_at(
+        &self,
+        repository: &Repository,
+        revision: &str,
+        limit: usize,
+    ) -> Result<Vec<Commit>> {
+        let mut url = self.api_url(repository, &["commits", revision]);
         url.set_query(Some(&format!("limit={}", limit.min(1000))));
         self.pages("reading the history", url, limit).await
     }
@@ -105,6 +146,9 @@ impl Client {
     }
 
     /// What `commit` has at `path`: a file, or the contents of a folder. The top folder is `""`.
+    ///
+    /// A bucket can have both. The folder is then meant if the path ends in a slash, or if the file is empty,
+    /// as those are that S3 tools write to mark a folder.
     pub async fn list(
         &self,
         repository: &Repository,
@@ -112,19 +156,26 @@ impl Client {
         path: &str,
         recursive: bool,
     ) -> Result<Vec<Entry>> {
-        let path = path.trim_end_matches('/');
-        let mut route = vec!["tree", commit];
+        let (is_a_folder, path) = (path.ends_with('/'), path.trim_end_matches('/'));
+        let (mut route, mut file) = (vec!["tree", commit], None);
         if !path.is_empty() {
             check_path(path)?;
             match self.entries(repository, commit, &[path]).await?.pop() {
                 None => return Err(Error::NoFiles(format!("{repository}/{path}"))),
-                Some(entry) if entry.is_file() => return Ok(vec![entry]),
-                Some(_) => route.extend(path.split('/')),
+                Some(entry) if entry.is_file() && entry.size > 0 && !is_a_folder => {
+                    return Ok(vec![entry]);
+                }
+                Some(entry) => file = Some(entry).filter(Entry::is_file),
             }
+            route.extend(path.split('/'));
         }
         let mut url = self.api_url(repository, &route);
         url.set_query(recursive.then_some("recursive=true"));
-        self.pages("listing files", url, usize::MAX).await
+        match (self.pages::<Entry>("listing files", url, usize::MAX).await, file) {
+            (Ok(listed), Some(file)) if listed.iter().all(|it| it.path == path) => Ok(vec![file]),
+            (Err(error), Some(file)) if matches!(error.status(), Some(400 | 404)) => Ok(vec![file]),
+            (listed, _) => listed,
+        }
     }
 
     /// Creates a repository, and says whether it is new.

@@ -31,6 +31,13 @@ impl Pattern {
     pub(crate) fn matches(&self, path: impl AsRef<Path>) -> bool {
         self.0.is_match(path)
     }
+
+    /// It goes by what comes before the first wildcard. `folder` ends in a slash.
+    fn may_match_below(&self, folder: &str) -> bool {
+        let text = self.0.glob().glob();
+        let start = text.split(['*', '?', '[', '{', '\\']).next().unwrap_or(text);
+        start.starts_with(folder) || start != text && folder.starts_with(start)
+    }
 }
 
 /// Which files a transfer covers. By default it is all of them.
@@ -50,6 +57,14 @@ impl Filter {
     pub(crate) fn covers(&self, path: impl AsRef<Path>) -> bool {
         let is_included = self.include.iter().any(|pattern| pattern.matches(&path));
         (is_included || self.include.is_empty()) && !self.excludes(path)
+    }
+
+    /// Whether it may cover a file in this folder, whose contents are unknown.
+    pub(crate) fn may_cover_below(&self, folder: &Path) -> bool {
+        let folder = folder.join("");
+        let is_included =
+            self.include.iter().any(|it| it.may_match_below(&folder.to_string_lossy()));
+        (is_included || self.include.is_empty()) && !self.excludes(folder)
     }
 
     pub(crate) fn excludes(&self, path: impl AsRef<Path>) -> bool {

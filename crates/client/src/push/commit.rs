@@ -1,4 +1,4 @@
-//! Moves the branch, safely though the hub has no way to recognise a repeated commit.
+//! Moves the branch, safely even if the hub cannot recognise a repeated commit.
 //!
 //! Invariant: each attempt names its parent and holds only what that parent lacks, so one that
 //! arrives late cannot undo a newer commit. The hub may put it after later commits than that parent,
@@ -6,7 +6,8 @@
 //! damaged, counts as lacking: only a commit can bring its bytes back.
 //!
 //! Invariant: an attempt whose answer was lost is looked for in the history before another is made.
-//! So a push takes effect once, and does not undo a commit or a purge that came after it.
+//! So a push takes effect once, and does not undo a commit or a purge that came after it. A branch that was
+//! put back has no such history, so all attempts carry one id, by which Tessera's own catalog knows them.
 //!
 //! Invariant: no commit is left out on the word of a legacy hub's replica, which may be stale. So
 //! a commit that is found in the history counts only if it has every file of the push, and its parent
@@ -24,7 +25,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tessera_chunking::Sha256;
-use tessera_runtime::ErrorKind;
+use tessera_runtime::{ErrorKind, random};
 
 use super::finished;
 use super::ignored::Ignored;
@@ -95,17 +96,6 @@ fn line(key: &str, value: Value) -> Bytes {
     format!("{}\n", json!({ "key": key, "value": value })).into()
 }
 
-/// Where a branch stands. Its bare name may mean a tag, so that is tried only with a hub that does
-/// not know the full name.
-pub(super) async fn head(client: &Client, repository: &Repository, branch: &str) -> Result<String> {
-    match client.resolve(repository, &format!("refs/heads/{branch}")).await {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            client.resolve(repository, branch).await
-        }
-        head => head,
-    }
-}
-
 /// Makes the first commit of a repository that has none. It can name no parent, so it holds no file:
 /// then it undoes nothing, however late or often it arrives.
 pub(super) async fn commit_nothing(
@@ -115,13 +105,19 @@ pub(super) async fn commit_nothing(
 ) -> Result<()> {
     let url = client.api_url(repository, &["commit", branch]);
     let body = [line("header", json!({ "summary": "initial commit" }))];
-    let attempt = || send::<Value>(client, &url, &body);
+    let attempt = || send::<Value>(client, &url, random(), &body);
     client.transport.retry("making the first commit", attempt).await.map(drop)
 }
 
-async fn send<T: DeserializeOwned>(client: &Client, url: &Url, lines: &[Bytes]) -> Result<T> {
+async fn send<T: DeserializeOwned>(
+    client: &Client,
+    url: &Url,
+    push_id: u128,
+    lines: &[Bytes],
+) -> Result<T> {
     let transport = &client.transport;
     let request = transport.request(Method::POST, url).header(CONTENT_TYPE, "application/x-ndjson");
+    let request = request.header("x-tessera-push", format!("{push_id:032x}"));
     transport.json(transport.send_body(request, lines, BodyKind::Commit).await?).await
 }
 
@@ -221,7 +217,7 @@ pub(super) async fn commit(
         deleted: sent.iter().filter(|it| it.is_deletion).map(|it| it.path.clone()).collect(),
     };
     let may_be_stale = large.iter().chain(inline).any(|file| file.may_be_stale);
-    let unanswered = Mutex::new(None::<Unanswered<'_>>);
+    let (push_id, unanswered) = (random(), Mutex::new(None::<Unanswered<'_>>));
     let attempt = |parent: String| async {
         let earlier = unanswered.lock().clone();
         if let Some(earlier) = earlier
@@ -263,12 +259,12 @@ pub(super) async fn commit(
         // No hub rebases a deletion, so such a commit is made at its very parent or not at all.
         let may_rebase = !sent.iter().any(|change| change.is_deletion);
         let (title, body) = spell(push, &parent, &sent, may_rebase.then_some(changes));
-        let mut answer: Result<Answer> = send(client, url, &body).await;
+        let mut answer: Result<Answer> = send(client, url, push_id, &body).await;
         // Not every hub can rebase, and the unchanged paths may be too many for one commit.
         if may_rebase
             && answer.as_ref().is_err_and(|error| matches!(error.status(), Some(400 | 413)))
         {
-            answer = send(client, url, &spell(push, &parent, &sent, None).1).await;
+            answer = send(client, url, push_id, &spell(push, &parent, &sent, None).1).await;
         }
         if answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {
             let has_lookalikes = may_be_stale;
@@ -277,7 +273,7 @@ pub(super) async fn commit(
         }
         Ok((answer?.id, made(&sent)))
     };
-    let find_head = || head(client, repository, &push.branch);
+    let find_head = || client.head(repository, &push.branch);
     transport.retry("committing", || client.at_newest(find_head, attempt)).await
 }
 

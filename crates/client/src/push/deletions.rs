@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use super::commit::{Change, head};
+use super::commit::Change;
 use super::selection::LocalFile;
 use crate::{Client, Entry, Error, Push, Repository, Result};
 
@@ -23,14 +23,14 @@ pub(super) async fn choose(
         return Ok(Vec::new());
     }
     let folder = push.path.as_deref().unwrap_or("").trim_end_matches('/');
+    let prefix = &if folder.is_empty() { String::new() } else { format!("{folder}/") };
     let list = |head: String| async move {
-        match client.list(repository, &head, folder, true).await {
+        match client.list(repository, &head, prefix, true).await {
             Err(Error::NoFiles(_)) => Ok(Vec::new()),
             listed => listed,
         }
     };
-    let listed = client.at_newest(|| head(client, repository, &push.branch), list).await?;
-    let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+    let listed = client.at_newest(|| client.head(repository, &push.branch), list).await?;
     let pushed: HashSet<&str> = files.iter().map(|file| &*file.path).collect();
     let is_named = |below: &str| {
         below != ALWAYS_KEPT && push.delete.iter().any(|pattern| pattern.matches(below))
@@ -38,7 +38,7 @@ pub(super) async fn choose(
     let goes = |entry: &&Entry| {
         entry.is_file()
             && !pushed.contains(&*entry.path)
-            && entry.path.strip_prefix(&prefix).is_some_and(is_named)
+            && entry.path.strip_prefix(prefix).is_some_and(is_named)
     };
     Ok(listed.iter().filter(goes).map(Change::deletion).collect())
 }

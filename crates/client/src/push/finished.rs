@@ -2,7 +2,7 @@
 //!
 //! Invariant: a commit is sent only if, after all its files were read, each is as it was before any
 //! was read. So the commit holds them as they all stood at one moment. A writer may also have
-//! paused, so a file must not be open or mapped for writing, and no file may have appeared beside it.
+//! paused, so a file must not be open or mapped for writing, and no file may have appeared in the folder.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
@@ -14,8 +14,8 @@ use std::path::{Path, PathBuf};
 use tessera_chunking::Sha256;
 use tessera_runtime::compute;
 
-use super::ignored::Ignored;
-use super::selection::{LocalFile, below, is_left_out};
+use super::ignored::{Ignored, Rules};
+use super::selection::{LocalFile, below, sources};
 use crate::{Error, Push, Result};
 
 /// The endings of checkpoints, and of the shards of data sets.
@@ -49,7 +49,7 @@ pub(super) async fn check(
             check_no_writer(&large)?;
         }
         if push.source.is_dir() {
-            check_no_new_neighbours(&push, &files, &ignored)?;
+            check_nothing_is_new(&push, &files, &ignored)?;
         }
         files.iter().try_for_each(LocalFile::check_unchanged)
     })
@@ -64,20 +64,14 @@ fn is_a_large_file_yet_to_be_written(file: &LocalFile) -> bool {
         && (replaces_a_large_one || LARGE_ENDINGS.split(' ').any(|it| ending == Some(it)))
 }
 
-/// A new file beside the others may be the next shard of their checkpoint. A new folder is taken
-/// for the next checkpoint, and is left for the next push.
-fn check_no_new_neighbours(push: &Push, files: &[LocalFile], ignored: &[Ignored]) -> Result<()> {
-    let sources = files.iter().map(|file| &*file.source);
-    let known: HashSet<&Path> = sources.chain(ignored.iter().map(|it| &*it.source)).collect();
-    for folder in files.iter().filter_map(|file| file.source.parent()).collect::<HashSet<_>>() {
-        for found in fs::read_dir(folder).map_err(Error::file(folder))? {
-            let found = found.map_err(Error::file(folder))?;
-            let path = found.path();
-            let is_wanted =
-                !is_left_out(&found.file_name()) && push.filter.covers(below(push, &path));
-            if !known.contains(&*path) && is_wanted && path.is_file() {
-                return Err(Error::Changed(path));
-            }
+/// A new file may belong to the checkpoint wherever it lies, since some have a folder for each part.
+fn check_nothing_is_new(push: &Push, files: &[LocalFile], ignored: &[Ignored]) -> Result<()> {
+    let pushed = files.iter().map(|file| &*file.source);
+    let known: HashSet<&Path> = pushed.chain(ignored.iter().map(|it| &*it.source)).collect();
+    let mut rules = Rules::below(&push.source);
+    for (source, _) in sources(push).filter(|(source, _)| !known.contains(&**source)) {
+        if push.no_ignore || !rules.ignore(below(push, &source))? {
+            return Err(Error::Changed(source));
         }
     }
     Ok(())

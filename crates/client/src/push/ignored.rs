@@ -1,15 +1,17 @@
 //! Keeps out of a push the files that its user probably did not mean to publish.
 
 use std::collections::{HashMap, HashSet};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use ignore::gitignore::{Gitignore, GitignoreBuilder};
+use gix_ignore::glob::Pattern;
+use gix_ignore::glob::pattern::Case;
+use gix_ignore::glob::wildmatch::Mode;
 
-use super::commit::head;
 use super::selection::{LocalFile, Selection, below, is_left_out};
 use crate::repository::check_path;
-use crate::{Client, Error, Push, Repository, Result};
+use crate::{Client, Entry, Error, Push, Repository, Result};
 
 /// This holds secrets. A `.gitignore` can bring it back with `!.env`.
 const ALWAYS_IGNORED: &str = ".env";
@@ -28,10 +30,19 @@ pub(super) async fn split(
     client: &Client,
     repository: &Repository,
     push: &Push,
-    Selection { files, unfit }: Selection,
+    Selection { files, unfit, dangling }: Selection,
 ) -> Result<(Vec<LocalFile>, Vec<Ignored>)> {
+    let mut passed_over = Vec::new();
+    for (link, problem) in dangling {
+        // If the branch has a folder there, the link leads to a disk that is away.
+        if tracked(client, repository, push, vec![&link.path]).await?.iter().any(|it| !it.is_file())
+        {
+            return Err(problem);
+        }
+        passed_over.push(link);
+    }
     if push.no_ignore || !push.source.is_dir() {
-        return Ok((files, Vec::new()));
+        return Ok((files, passed_over));
     }
     let top = push.source.canonicalize().map_err(Error::file(&push.source))?;
     let (mut rules, mut named) = (Rules::below(&top), Vec::new());
@@ -45,13 +56,8 @@ pub(super) async fn split(
     }
     named.extend(unfit.iter().map(|(it, _)| it.path.as_str()));
     let mut ignored: HashSet<String> = named.iter().map(|&path| path.to_owned()).collect();
-    named.retain(|path| check_path(path).is_ok());
-    if !named.is_empty() {
-        let named = &named;
-        let look_up = |head: String| async move { client.entries(repository, &head, named).await };
-        for tracked in client.at_newest(|| head(client, repository, &push.branch), look_up).await? {
-            ignored.remove(&tracked.path);
-        }
+    for entry in tracked(client, repository, push, named).await? {
+        ignored.remove(&entry.path);
     }
     let (left_out, files): (Vec<_>, Vec<_>) =
         files.into_iter().partition(|file| ignored.contains(&file.path));
@@ -63,13 +69,32 @@ pub(super) async fn split(
         true => Ok(it),
         false => Err(problem),
     });
-    Ok((files, left_out.chain(unfit).collect::<Result<_>>()?))
+    Ok((
+        files,
+        left_out.chain(unfit).chain(passed_over.into_iter().map(Ok)).collect::<Result<_>>()?,
+    ))
+}
+
+/// What the branch has at these paths.
+async fn tracked(
+    client: &Client,
+    repository: &Repository,
+    push: &Push,
+    mut paths: Vec<&str>,
+) -> Result<Vec<Entry>> {
+    paths.retain(|path| check_path(path).is_ok());
+    if paths.is_empty() {
+        return Ok(Vec::new());
+    }
+    let paths = &paths;
+    let look_up = |head: String| async move { client.entries(repository, &head, paths).await };
+    client.at_newest(|| client.head(repository, &push.branch), look_up).await
 }
 
 /// The `.gitignore` files in and below a folder, each read when it is first needed.
 pub(super) struct Rules<'a> {
     top: &'a Path,
-    by_folder: HashMap<PathBuf, Gitignore>,
+    by_folder: HashMap<PathBuf, Vec<Pattern>>,
 }
 
 impl<'a> Rules<'a> {
@@ -89,9 +114,19 @@ impl<'a> Rules<'a> {
             path.push(name);
             let is_folder = path != file || self.top.join(file).is_dir();
             let nearest = path.ancestors().skip(1).find_map(|folder| {
-                let below = path.strip_prefix(folder).expect("it is below");
-                let found = self.by_folder[folder].matched(below, is_folder);
-                (!found.is_none()).then(|| found.is_ignore())
+                let below = path.strip_prefix(folder).expect("it is below").as_os_str().as_bytes();
+                let (name_at, mode) =
+                    (below.len().checked_sub(name.len()), Mode::NO_MATCH_SLASH_LITERAL);
+                let matches = |rule: &&Pattern| {
+                    rule.matches_repo_relative_path(
+                        below.into(),
+                        name_at.filter(|at| *at > 0),
+                        Some(is_folder),
+                        Case::Sensitive,
+                        mode,
+                    )
+                };
+                self.by_folder[folder].iter().rev().find(matches).map(|rule| !rule.is_negative())
             });
             if is_left_out(name) || nearest.unwrap_or(name == ALWAYS_IGNORED) {
                 return Ok(true);
@@ -101,18 +136,14 @@ impl<'a> Rules<'a> {
     }
 }
 
-fn read_rules(file: &Path) -> io::Result<Gitignore> {
+fn read_rules(file: &Path) -> io::Result<Vec<Pattern>> {
     let bytes = if file.is_file() { fs::read(file)? } else { Vec::new() };
     let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
     // PowerShell's `>>` appends UTF-16 to any file, and such a rule would match nothing.
     if is_malformed || text.contains('\0') {
         return Err(io::Error::other("it is not UTF-8; save it as that, or pass --no-ignore"));
     }
-    let mut rules = GitignoreBuilder::new("");
-    for line in text.lines() {
-        rules.add_line(None, line).map_err(io::Error::other)?;
-    }
-    rules.build().map_err(io::Error::other)
+    Ok(gix_ignore::parse(text.as_bytes(), false).map(|(pattern, ..)| pattern).collect())
 }
 
 /// Fails if a link has led the push to a file outside its folder.
@@ -127,4 +158,56 @@ pub(super) fn check_links(push: &Push, files: &[LocalFile]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use rand::rngs::StdRng;
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const NAMES: [&str; 6] = ["a", "b", "{a,b}", "{{c}}", "a b", "[a]"];
+    const PIECES: [&str; 14] =
+        ["a", "b", "{a,b}", "{{c}}", "*", "**/", "?", "/", "/", "[ab]", "\\[a]", " ", "!", "a b"];
+
+    #[test]
+    fn random_rules_ignore_what_git_ignores() {
+        let (folder, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
+        let git = |words: &[&str]| {
+            let mut git = Command::new("git");
+            git.args(["-c", "core.excludesFile=/dev/null"]).args(words).current_dir(&folder);
+            String::from_utf8(git.output().unwrap().stdout).unwrap()
+        };
+        git(&["init", "--quiet"]);
+        let mut files = Vec::new();
+        for (top, name) in NAMES.iter().flat_map(|top| NAMES.map(|name| (top, name))) {
+            fs::create_dir_all(folder.path().join(top)).unwrap();
+            files.push(format!("{top}/{name}"));
+            fs::write(folder.path().join(top).join(name), "").unwrap();
+        }
+        for _ in 0..300 {
+            let mut text = || {
+                let mut rule = |_| {
+                    let count = random.random_range(1..4);
+                    String::from_iter((0..count).map(|_| *PIECES.choose(&mut random).unwrap()))
+                        + "\n"
+                };
+                String::from_iter((0..3).map(&mut rule))
+            };
+            let texts = [(".gitignore", text()), ("a/.gitignore", text())];
+            texts
+                .iter()
+                .for_each(|(path, text)| fs::write(folder.path().join(path), text).unwrap());
+            let kept = git(&["ls-files", "--others", "--exclude-standard", "-z"]);
+            let mut rules = Rules::below(folder.path());
+            for file in &files {
+                let is_kept = kept.split('\0').any(|it| it == file);
+                assert_eq!(rules.ignore(file.as_ref()).unwrap(), !is_kept, "{file} by {texts:?}");
+            }
+        }
+    }
 }

@@ -112,20 +112,23 @@ impl Client {
         let files = selection::select(&push).await?;
         let names_a_branch = push.branch != HEAD && !push.branch.starts_with("refs/");
         let push = &Push { branch: self.spell_out(repository, &push.branch).await?, ..push };
-        let mut new_branch = None;
-        match self.resolve(repository, &push.branch).await {
+        let mut start = None;
+        match self.head(repository, &push.branch).await {
             Err(error) if error.kind() == ErrorKind::NotFound && push.branch == "main" => {
                 self.make_first_commit(repository, "main", push).await?;
             }
             Err(error) if error.kind() == ErrorKind::NotFound && names_a_branch => {
                 let default = self.spell_out(repository, HEAD).await?;
                 self.make_first_commit(repository, &default, push).await?;
-                let start = commit::head(self, repository, &default).await?;
-                let is_new = self.create_branch(repository, &push.branch, &start).await?;
-                new_branch = is_new.then(|| push.branch.clone());
+                start = Some((self.head(repository, &default).await?, default));
             }
             head => drop(head?),
         }
+        // A new branch would show older files under its name, so it is made last. Until then, the one
+        // that it starts from stands for it.
+        let wanted = push;
+        let branch = start.as_ref().map_or(&push.branch, |(_, default)| default).clone();
+        let push = &Push { branch, ..push.clone() };
         let (files, ignored) = ignored::split(self, repository, push, files).await?;
         ignored::check_links(push, &files)?;
         // Deletions come first, since a file may take the place of a folder.
@@ -149,8 +152,18 @@ impl Client {
         }
         // It fails only now, so that the next run need not send again what was already written.
         were_closed?;
-        let (commit, made) =
-            commit::commit(self, repository, push, (&large, &inline, &ignored), &changes).await?;
+        let mut new_branch = None;
+        if let Some((start, _)) = start {
+            finished::check(push, &large, &inline, &ignored).await?;
+            let is_new = self.create_branch(repository, &wanted.branch, &start).await?;
+            new_branch = is_new.then(|| wanted.branch.clone());
+        }
+        let committed =
+            commit::commit(self, repository, wanted, (&large, &inline, &ignored), &changes);
+        let (commit, made) = committed.await.map_err(|cause| match new_branch.clone() {
+            Some(branch) => Error::BranchLeft { branch, cause: cause.into() },
+            None => cause,
+        })?;
         if let Some(upload) = upload {
             upload.forget();
             upload.api.close_upload().await;

@@ -66,6 +66,8 @@ pub(super) struct Selection {
     pub(super) files: Vec<LocalFile>,
     /// What a rule ignores and could not be pushed anyway, such as a dangling link, and why not.
     pub(super) unfit: Vec<(Ignored, Error)>,
+    /// Links that lead nowhere, and that the patterns would cover only as folders.
+    pub(super) dangling: Vec<(Ignored, Error)>,
 }
 
 pub(super) async fn select(push: &Push) -> Result<Selection> {
@@ -83,30 +85,18 @@ fn walk(push: &Push) -> Result<Selection> {
     if has_patterns && !push.source.metadata().map_err(Error::file(&push.source))?.is_dir() {
         return Err(Error::NotAFolder(push.source.clone()));
     }
-    let is_wanted =
-        |found: &walkdir::DirEntry| found.depth() == 0 || !is_left_out(found.file_name());
-    let walk = WalkDir::new(&push.source).follow_links(true).sort_by_file_name();
     let (mut files, mut unfit, mut rules) = (Vec::new(), Vec::new(), Rules::below(&push.source));
-    for found in walk.into_iter().filter_entry(is_wanted) {
-        let (opened, source) = match found {
-            Ok(found) if !found.file_type().is_file() => continue,
-            Ok(found) if !push.filter.covers(below(push, found.path())) => continue,
-            Err(error) if error.path().is_some_and(|path| is_beside_the_point(push, path)) => {
-                continue;
-            }
-            Ok(found) => (open(push, found.path()), found.into_path()),
-            Err(error) => {
-                let source = error.path().unwrap_or(&push.source).to_owned();
-                let cause = error.into_io_error();
-                let cause = cause.unwrap_or_else(|| std::io::Error::other("it is a loop of links"));
-                (Err(Error::file(&source)(cause)), source)
-            }
-        };
+    let mut dangling = Vec::new();
+    for (source, problem) in sources(push) {
+        let path = path_of(push, &source).to_string_lossy().into_owned();
+        let opened = problem.map_or_else(|| open(push, &source), Err);
         match opened {
             Ok(file) => files.push(file),
             Err(problem) if !push.no_ignore && rules.ignore(below(push, &source))? => {
-                let path = path_of(push, &source).to_string_lossy().into_owned();
                 unfit.push((Ignored { source, path }, problem));
+            }
+            Err(problem) if !source.exists() && !push.filter.covers(below(push, &source)) => {
+                dangling.push((Ignored { source, path }, problem));
             }
             Err(problem) => return Err(problem),
         }
@@ -115,16 +105,34 @@ fn walk(push: &Push) -> Result<Selection> {
         let error = if push.filter.is_empty() { Error::NoFiles } else { Error::NoMatch };
         return Err(error(push.source.display().to_string()));
     }
-    Ok(Selection { files, unfit })
+    Ok(Selection { files, unfit, dangling })
 }
 
-/// Whether the patterns leave out something that cannot be read. A folder may hold files that they
-/// include, whatever its own name, so all of it must be excluded.
+/// The files that the patterns cover, and whatever cannot be read and may be or hold one, with its problem.
+pub(super) fn sources(push: &Push) -> impl Iterator<Item = (PathBuf, Option<Error>)> {
+    let is_wanted =
+        |found: &walkdir::DirEntry| found.depth() == 0 || !is_left_out(found.file_name());
+    let walk = WalkDir::new(&push.source).follow_links(true).sort_by_file_name();
+    walk.into_iter().filter_entry(is_wanted).filter_map(|found| match found {
+        Ok(found) => (found.file_type().is_file() && push.filter.covers(below(push, found.path())))
+            .then(|| (found.into_path(), None)),
+        Err(error) if error.path().is_some_and(|path| is_beside_the_point(push, path)) => None,
+        Err(error) => {
+            let source = error.path().unwrap_or(&push.source).to_owned();
+            let cause = error.into_io_error();
+            let cause = cause.unwrap_or_else(|| std::io::Error::other("it is a loop of links"));
+            let problem = Error::file(&source)(cause);
+            Some((source, Some(problem)))
+        }
+    })
+}
+
+/// Whether the patterns leave out something that cannot be read. A link that leads nowhere may be to a
+/// folder on a disk that is away, so it is judged as a folder too, unless it is excluded by name.
 fn is_beside_the_point(push: &Push, source: &Path) -> bool {
-    match source.is_dir() {
-        true => push.filter.excludes(below(push, source).join("")),
-        false => !push.filter.covers(below(push, source)),
-    }
+    let (path, is_a_folder) = (below(push, source), source.is_dir());
+    let is_excluded = !is_a_folder && push.filter.excludes(path);
+    is_excluded || !push.filter.may_cover_below(path) && (is_a_folder || !push.filter.covers(path))
 }
 
 fn open(push: &Push, source: &Path) -> Result<LocalFile> {

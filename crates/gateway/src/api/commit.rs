@@ -9,6 +9,8 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tessera_catalog::CommitId;
+use tessera_chunking::Sha256;
 use tessera_http::{Incoming, try_charge};
 use tessera_hub::{Access, Announced, Caller, Draft, Effect, Error as HubError, hold};
 
@@ -99,6 +101,12 @@ pub(super) async fn commit(
     let draft = take_commit(&gateway, &caller, &target, &query, Lines::new(&mut body)).await;
     let (hub, mut draft) = (&gateway.hub, draft?);
     audit.attach_to(&mut draft);
+    // The catalog makes a proposal once, whatever has become of its branch since.
+    if let Some(push) = headers.get("x-tessera-push") {
+        let sender = format!("{}\0{}\0", caller.token_id(), draft.proposal.branch);
+        let hash = Sha256::of(&[sender.as_bytes(), push.as_bytes()].concat());
+        draft.proposal.id = CommitId(*hash.0.first_chunk().expect("a hash is longer"));
+    }
     draft.is_from_retrying_client = Quirk::RetriesCommits.applies(&headers);
     let effect =
         match Quirk::SkipsUnchangedCommits.applies(&headers) || query.is_set("unless_unchanged") {

@@ -147,6 +147,11 @@ def a_pull_names_the_keys_that_are_also_folders():
         pull = subprocess.run(command, env=os.environ | token, capture_output=True, check=False)
         assert pull.returncode != 0 and b"`f`, `f/g`." in pull.stderr, pull.stderr
         assert all(Path("pulled", it).read_text() == it for it in ("f.txt", "f/g/h", "z"))
+    for name in ("marker", "marker/g", "z/g"):
+        put(name, b"" if name == "marker" else b"weights")
+    for path in ("z/", "marker"):
+        tessera("pull", f"ada/{BUCKET}.s3", path, "--to", "folders", **token)
+        assert Path("folders", path, "g").is_file()
     tessera("pull", f"ada/{BUCKET}.s3", "f", "--to", "other", **token)
     assert Path("other/f").read_text() == "f"
 

@@ -144,7 +144,9 @@ async fn a_push_commits_nothing_if_a_checkpoint_changes_after_it_was_read() -> R
         Ok(file.set_modified(modified)?)
     };
     let add_a_shard = || desk.write("out/step-1/model-2.bin", b"the next shard");
-    let changes: [&dyn Fn() -> Result<()>; 3] = [&grow, &rewrite_with_the_old_time, &add_a_shard];
+    let add_a_part = || desk.write("out/unet/model.bin", b"the next part");
+    let changes: [&dyn Fn() -> Result<()>; 4] =
+        [&grow, &rewrite_with_the_old_time, &add_a_shard, &add_a_part];
     for (seed, change) in (1..).zip(changes) {
         desk.write("out/step-1/model-1.bin", &noise(seed, 4 * MIB))?;
         // A file of one pack has been read to its end before any of it is sent.
@@ -153,9 +155,14 @@ async fn a_push_commits_nothing_if_a_checkpoint_changes_after_it_was_read() -> R
         ensure!(error.contains("changed during the transfer"), "change {seed}: {error}");
         desk.fails("ls step-1", 3, "step-1").await?;
     }
-    let begin_the_next = || desk.write("out/step-2/model-1.bin", b"the next checkpoint");
-    desk.write("out/step-1/model-1.bin", &noise(4, 4 * MIB))?;
-    desk.run_around("push out", Direction::Sent, begin_the_next).await.map(drop)
+    let write_what_is_left_out = || {
+        desk.write("out/logs/now", b"ignored")?;
+        desk.write("out/step-2/model-1.bin", b"the next checkpoint")
+    };
+    desk.write("out/.gitignore", b"logs/")?;
+    desk.write("out/step-1/model-1.bin", &noise(5, 4 * MIB))?;
+    let push = "push out --exclude step-2/";
+    desk.run_around(push, Direction::Sent, write_what_is_left_out).await.map(drop)
 }
 
 #[tokio::test]
@@ -234,4 +241,13 @@ async fn a_push_sees_a_writer_that_would_be_gone_by_the_commit() -> Result<()> {
         outcome = desk.fails("push model.bin --stall-timeout 2s", CONFLICT, "open for writing") => outcome,
         outcome = close_in_mid_transfer => outcome,
     }
+}
+
+#[tokio::test]
+async fn a_refused_push_makes_no_branch() -> Result<()> {
+    let desk = Desk::with_files(&[("model.bin", &noise(1, 2 * MIB))]).await?;
+    let mut trainer = fs::File::create(desk.path("out/model.bin"))?;
+    trainer.write_all(&noise(2, 2 * MIB))?;
+    desk.fails("push out --branch step-2", CONFLICT, "open for writing").await?;
+    desk.fails("ls --revision step-2", 3, "step-2").await
 }

@@ -116,3 +116,19 @@ async fn what_cannot_be_pushed_stops_a_push_only_if_it_belongs_to_it() -> Result
     std::fs::rename(desk.path("out/venv/dangling"), desk.path("out/venv/tracked"))?;
     desk.fails("push out", 3, "tracked").await
 }
+
+#[tokio::test]
+async fn a_link_that_leads_nowhere_may_be_a_folder_of_included_files() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write("out/head/w.pt", b"head")?;
+    desk.write("scratch/w.pt", b"unet")?;
+    symlink(desk.path("scratch"), desk.path("out/unet"))?;
+    let push = "push out --follow-links --include *.pt --delete *.pt";
+    desk.run(push).await?;
+    std::fs::rename(desk.path("scratch"), desk.path("unmounted"))?;
+    desk.fails(push, 3, "unet").await?;
+    desk.run("push out --include head/").await?;
+    desk.run("push out --include *.pt --exclude unet").await?;
+    desk.run("pull --to in").await?;
+    desk.holds("in/unet/w.pt", b"unet")
+}

@@ -181,6 +181,64 @@ async fn a_push_is_not_up_to_date_because_a_tag_of_its_branchs_name_is() -> Resu
     Ok(())
 }
 
+#[tokio::test]
+async fn a_pull_takes_the_default_branch_and_not_a_tag_of_its_name() -> Result<()> {
+    let hub = GitBackedHub::start(LEGACY_TOKEN, Quirks { prefer_tags: true, ..Quirks::default() })?;
+    let git = hub.create("ada/model")?;
+    git.set_ref("refs/tags/main", &git.commit("main").text("notes", "old").make()?)?;
+    git.commit("main").text("notes", "new").make()?;
+    let (node, folder) = (Node::options().legacy(&hub.url).start().await?, tempfile::tempdir()?);
+
+    let mut pull = node.operator.command(&["pull", "ada/model", "--url", &node.url, "--to"])?;
+    let output = pull.arg(folder.path()).env("TESSERA_TOKEN", "hf_ada").output().await?;
+    assert_eq!(std::fs::read(folder.path().join("notes"))?, b"new", "{output:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_does_not_take_a_tag_for_its_branch() -> Result<()> {
+    let desk = Desk::with_model(b"weights").await?;
+    let model = desk.user.model(&desk.repository);
+    model.create_tag("v1", "main").await?;
+    let output = desk.command("push model.bin --branch v1")?.output().await?;
+    let has_branch = model.refs().await?["branches"].to_string().contains("refs/heads/v1");
+    assert_eq!(output.status.success(), has_branch, "{output:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_full_quota_refuses_a_push_once_and_as_what_it_is() -> Result<()> {
+    let first = noise(1, 20 * MIB);
+    let desk = Desk::with_model(&first).await?;
+    desk.deployment.operator.run(&["quota", "set", &desk.user.name, "30MiB"]).await?;
+    desk.write("next.bin", &[&first[..19 * MIB], &noise(2, MIB)].concat())?;
+    let before = desk.relay.count(Direction::Sent);
+    desk.fails("push next.bin", 4, "quota").await?;
+    assert!(desk.relay.count(Direction::Sent) - before < 5 * MIB as u64);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_commit_whose_answer_was_lost_is_not_made_again_on_a_branch_that_was_put_back()
+-> Result<()> {
+    let desk = Desk::with_model(b"good").await?;
+    let model = desk.user.model(&desk.repository);
+    model.create_branch("prod", "main").await?;
+    desk.write("model.bin", b"bad")?;
+    let put_back = async {
+        model.delete_branch("prod").await?;
+        Ok(model.create_branch("prod", "main").await?)
+    };
+    let output = lose_answer(&desk, "push model.bin --branch prod", put_back).await?;
+    assert!(output.status.success(), "{output:?}");
+    desk.run("pull --revision prod --to in").await?;
+    desk.holds("in/model.bin", b"good")?;
+
+    desk.run("push model.bin --branch prod").await?;
+    desk.run("pull --revision prod --to in").await?;
+    desk.holds("in/model.bin", b"bad")
+}
+
 /// Lets the hub make the commit of a push, and loses the answer until `meanwhile` is done.
 async fn push_unanswered(
     desk: &Desk,
