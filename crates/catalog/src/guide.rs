@@ -43,8 +43,8 @@ pub(crate) struct Guess {
 
 #[tessera_runtime::boxed]
 impl Catalog {
-    /// Makes a transaction that moves a ref to `head` renew the guide too, if that ref is `main`. It must
-    /// fail if the incarnation has lost its name, or the guide would outlive it.
+    /// Makes a transaction that moves a ref to `head` renew the guide too, if that ref is `main`, and tell
+    /// sorted lists. It must fail if the incarnation has lost its name, or the guide would outlive it.
     pub async fn add_guide(
         &self,
         transaction: &mut Transaction,
@@ -52,6 +52,9 @@ impl Catalog {
         name: &RefName,
         head: Head,
     ) -> Result<()> {
+        if matches!(name, RefName::Branch(_)) && repository.authority.is_switched() {
+            self.note_list_change(transaction, &repository.name);
+        }
         // An older node would leave a guide behind when it deletes a repository.
         if *name != RefName::main() || !self.metadata.has_format(FormatLevel::FIVE).await? {
             return Ok(());

@@ -28,6 +28,7 @@ mod imported;
 mod incarnation;
 mod kept_private;
 mod keys;
+mod list_changes;
 mod listed_paths;
 mod listed_refs;
 mod listing;
@@ -84,6 +85,7 @@ pub use imported::{
     ExpectedReturn, ForwardedCommit, ImportedRef, LateCommit, MissingFile, PinnedCommit, Place,
     PlannedMarker, ReadBack, ReadProgress, RefChange, RefsWritten, RevivedRef,
 };
+pub use list_changes::ListVersions;
 pub use listed_paths::Digest;
 pub use listed_refs::SinceListing;
 pub use locate::{Located, Snapshot, XetFile};

@@ -7,7 +7,7 @@
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{Key, Record};
+use tessera_metadata::{Key, Partition, Record};
 
 use crate::{Catalog, Error, Kind, Repository, RepositoryName, RepositoryRecord, Result};
 
@@ -64,6 +64,22 @@ impl Catalog {
                 found.extend(page.into_iter().filter(&wanted).take(limit - found.len()));
                 let Some(after) = after.filter(|_| found.len() < limit) else { break };
                 page = self.list_owner(kind, owner, Some(&after), PAGE_RECORDS).await?;
+            }
+        }
+        Ok(found)
+    }
+
+    /// The repositories of one partition, without tombstones.
+    pub async fn list_partition(
+        &self,
+        kind: Kind,
+        partition: Partition,
+    ) -> Result<Vec<Repository>> {
+        let prefix = Key::<RepositoryRecord>::new(partition).with(kind.plural());
+        let (mut records, mut found) = (self.metadata.scan_all(prefix), Vec::new());
+        while let Some((key, record)) = records.try_next().await? {
+            if !record.value.deleted {
+                found.push(Repository::read(&name_in(&key)?, record));
             }
         }
         Ok(found)

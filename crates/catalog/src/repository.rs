@@ -272,6 +272,11 @@ impl Catalog {
         let mut transaction = Transaction::new(key.partition());
         transaction.require(&key, seen.map(|seen| seen.version));
         transaction.put(&key, record);
+        let listed =
+            |it: &RepositoryRecord| (it.id, it.deleted, it.private, it.authority.is_switched());
+        if !record.deleted && seen.is_none_or(|seen| listed(seen) != listed(record)) {
+            self.note_list_change(&mut transaction, name);
+        }
         let same_incarnation = seen.is_some_and(|seen| seen.id == record.id);
         if !same_incarnation {
             transaction.put(&record.id.key(), &Incarnation(name.clone()));

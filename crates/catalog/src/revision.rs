@@ -128,6 +128,7 @@ impl Catalog {
             }
             let default_branch = (name != RefName::main()).then(|| branch.to_owned());
             transaction.put(&key, &Conventions { default_branch, ..seen });
+            self.note_list_change(&mut transaction, &repository.name);
             // Nodes cache the conventions for as long as this record keeps its version.
             transaction.put(&id.key(), &Purges);
             if self.metadata.commit(transaction).await?.is_committed() {

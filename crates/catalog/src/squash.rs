@@ -3,7 +3,7 @@
 //! Invariant (saved): the branch moves on condition of the head whose files were taken, so no commit's
 //! files are dropped.
 //!
-//! The earlier commits stay, but are [dropped](crate::dropped).
+//! The earlier commits stay, but are dropped (`dropped.rs`).
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,7 @@ impl Catalog {
             transaction.put(&key(id, made), &Squashed);
             DeletedHead::note(&mut transaction, id, head);
             let head = commit.put(&mut transaction, id, made);
+            self.note_list_change(&mut transaction, &repository.name);
             transaction.put(&receipt, &Receipt(head));
             name.put(&mut transaction, id, Some(head));
             if self.metadata.commit(transaction).await?.is_committed() {

@@ -102,9 +102,12 @@ impl Hub {
             Some(directory) => {
                 let (search, sees_private) = (filter.clone(), !caller.is_anonymous());
                 let lowest = wanted.after.as_ref().map_or(0, |(rank, _)| *rank);
-                let (entries, mut likely) = (directory.clone(), Vec::new());
+                let (parts, mut likely) = (directory.clone(), Vec::new());
                 let likely = background(move || {
-                    for (number, it) in entries.iter().enumerate() {
+                    let numbered = parts.iter().enumerate().flat_map(|(part, entries)| {
+                        entries.iter().enumerate().map(move |(at, it)| ((part, at), it))
+                    });
+                    for (number, it) in numbered {
                         let rank = rank(order, &it.name, [it.created_at, it.modified_at]);
                         let rank = rank.unwrap_or(lowest);
                         if rank >= lowest && (sees_private || !it.private) && search.finds(&it.name)
@@ -115,7 +118,9 @@ impl Hub {
                     likely.sort_unstable();
                     likely
                 });
-                let owner = |(rank, number): (_, usize)| (rank, directory[number].name.owner());
+                let owner = |(rank, (part, at)): (_, (usize, usize))| {
+                    (rank, directory[part][at].name.owner())
+                };
                 let own = (!caller.is_anonymous()).then(|| (0, caller.name()));
                 let owners =
                     Vec::from_iter(own.into_iter().chain(likely.await.into_iter().map(owner)));

@@ -111,6 +111,11 @@ impl Metadata {
         Ok(self.seen_level.load(Relaxed) >= level.0 || self.format_level().await? >= level)
     }
 
+    /// The same as far as this node has seen, which a running node does within seconds.
+    pub fn has_seen_format(&self, level: FormatLevel) -> bool {
+        self.seen_level.load(Relaxed) >= level.0
+    }
+
     /// Fails, with an error that asks to try again, unless the formats of `level` may be written.
     pub async fn require_format(&self, level: FormatLevel) -> Result<()> {
         self.has_format(level).await?.then_some(()).ok_or(Error::UpgradeUnfinished)

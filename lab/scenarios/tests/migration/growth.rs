@@ -100,5 +100,11 @@ async fn a_listing_among_many_repositories_reads_few_and_shows_only_what_is_curr
     ensure!(sorted.len() == 2101, "{} are listed", sorted.len());
     ensure!(sorted.is_sorted_by_key(|it| it["createdAt"].as_str().map(str::to_owned)));
     assert_eq!(sorted.last().context("none is listed")?["id"], "ada/open");
+
+    // Nobody has to wait for the changes of other owners either.
+    operator.model("cy/needle").create(false).await?;
+    write_note(&operator.model("owner0/model0"), "later").await?;
+    assert_eq!(first_page(&anyone, "search=needle").await?, ["cy/needle"]);
+    assert_eq!(first_page(&anyone, newest).await?[..2], ["owner0/model0", "cy/needle"]);
     Ok(())
 }
