@@ -18,7 +18,7 @@ None of these fixes has been tried, except the last. Each test is expected to fa
 | The notes of blocks and revocations have no checksum | Add one, at a new format level. Only a label can be wrong. | `a_check_misses_a_flipped_bit_in_the_note_of_a_block` |
 | A URL that is signed in its path outlives its file | Refuse those of any type, unless the operator lists the route. Avatars and scripts would then need listing. | `a_url_that_is_signed_in_its_path_outlives_a_deletion_if_it_gives_json` |
 | A block misses an inline file in git's SHA-256 format | Hash a passed file before its end is sent, and search that repository's history as the others' is. | `a_block_misses_an_inline_file_in_the_sha256_format` |
-| A squash leaves a file to its hash and its URLs, and a restore undoes a squash | Admit a reader by hash only to what the refs reach. Log squashes. | `a_squash_leaves_a_dropped_file_to_whoever_knows_its_hash`, for the hash alone |
+| A restore undoes a squash | Log squashes. | None |
 | A restore repeats a purge that was undone | Copy a tombstone with its date, and carry undoings by the hub's `_id`. | None |
 | A purge in a salvaged repository is not repeated in the hub's original | Log the original's `_id` with it. | None |
 | A file that was purged and uploaded again stays hidden in a renamed copy | Let the upload end the purge in the index, and not only in the copies that exist. | None |
@@ -28,7 +28,6 @@ None of these fixes has been tried, except the last. Each test is expected to fa
 | An undelete misses a token whose trial an earlier release had under way | Treat all of the owner's legacy tokens as untried there. | None |
 | `verify` misses a direct write after a copy in doubt, or by the clocks of 0.2 and 0.3 | Name all such keys, and ask the operator. | None |
 | The legacy hub is tried only once | Try it again before each switch. That narrows the gap and does not close it. | None |
-| No quota counts commits, tags or trees | [It was built](quotas.md#an-allowance-for-history-was-built-and-taken-out), and needs a narrower promise. | `no_quota_bounds_a_history` |
 
 ### With none
 

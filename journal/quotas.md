@@ -20,7 +20,7 @@ miss it, and it leaves out migration's imports. The earlier checks only spare th
 
 The status is 403 and not 507, because some versions of `hf_xet` retry any 5xx and then sleep for hours.
 
-## An allowance for history was built, and taken out
+## An allowance for history
 
 Commits, tags and trees lie in the metadata store, and count against nothing. One push of 200 empty commits took 54 MB there, under a quota of 1 MB. None of these options was timed.
 
@@ -29,15 +29,15 @@ Commits, tags and trees lie in the metadata store, and count against nothing. On
 | Add their bytes to the account's use. | A quota of 500 GB would still allow sixty etcd groups. |
 | Add them with a large weight. | Every figure of use would change at the upgrade, and no longer be the sum of the files. |
 | Count commits. | One can take 200 bytes or 16 MB. |
-| An allowance of their own: 256 MiB, and a ten-thousandth of the quota. | Built: [`allowance-for-history.patch`](trials/allowance-for-history.patch), which applies to ca03f2d7. |
+| An allowance of their own: 256 MiB, and a ten-thousandth of the quota. | Chosen, at the second try. Under a small quota it now begins at 32 MiB. |
 
 It used the files' estimate and count. A request's transactions were added up as they were sent, and the history was counted when that sum reached the allowance. It stopped long messages, tags and large trees, by the API and by git.
 
-**It broke two promises,** as an independent test showed. Deleting is never refused (P46), and an account that is over its quota can still commit files that it has (P102).
+**The first try broke two promises, and was taken out,** as an independent test showed. Deleting is never refused (P46), and an account that is over its quota can still commit files that it has (P102).
 With the allowance used up, a commit that only deleted a file got a 403, and so did a squash and a push that only deleted a ref. A deleted repository freed nothing until its grace had ended.
 
 The last three could be mended. But a deletion of a file is a commit, and so is a new path for a file that the account has. While both are never refused, nothing bounds the number of commits.
-So this needs a narrower promise first, and a way to free a history's records, which a squash keeps. `known_issue_no_quota_bounds_a_history` shows the gap.
+So the promise is narrower now: over this allowance, an account cannot add paths. [What passes, and why that is bounded](bugs/one_account_fills_etcd_for_everybody.md).
 
 ## The audit log
 
