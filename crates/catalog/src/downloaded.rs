@@ -55,7 +55,8 @@ impl Catalog {
     /// been of other content. A download from the start of a file costs a read only the first time
     /// that this node sees that content at that path.
     pub async fn record_download(&self, download: Download<'_>) -> Result<bool> {
-        let Download { name, revision, path, kind_of_client, client, .. } = download;
+        let Download { name, revision, path, kind_of_client, client, content, resumes } = download;
+        let download = (name, content, resumes);
         let (place, epoch) = (
             format!("{name}\0{revision}\0{path}\0{kind_of_client}"),
             self.store.objects().owner().epoch,
@@ -65,14 +66,40 @@ impl Catalog {
                 && self.record_at(&format!("{place}\0{epoch}\0{client}"), download, true).await?)
     }
 
+    /// Records `content` at a place of the caller's own. Returns whether other content is recorded there too.
+    pub(crate) async fn record_content(
+        &self,
+        name: &RepositoryName,
+        place: &str,
+        content: BlobId,
+    ) -> Result<bool> {
+        self.record_at(place, (name, content, true), false).await
+    }
+
+    /// The same answer by a fresh read, which records nothing.
+    pub(crate) async fn has_other_content(
+        &self,
+        name: &RepositoryName,
+        place: &str,
+        content: BlobId,
+    ) -> Result<bool> {
+        let key = self.downloaded_key(name, Sha256::of(place.as_bytes()));
+        Ok(self.metadata.get(&key).await?.is_some_and(|it| it.value != Downloaded::One(content)))
+    }
+
+    fn downloaded_key(&self, name: &RepositoryName, place: Sha256) -> Key<Downloaded> {
+        let partition = self.metadata.partition_after_split(place.as_bytes());
+        Key::new(partition.unwrap_or_else(|| self.name_key(name).partition()))
+            .with(place.as_bytes())
+    }
+
     /// With `needs_start`, a resume may also be of other content if nothing is recorded at `place`.
     async fn record_at(
         &self,
         place: &str,
-        download: Download<'_>,
+        (name, content, resumes): (&RepositoryName, BlobId, bool),
         needs_start: bool,
     ) -> Result<bool> {
-        let Download { name, content, resumes, .. } = download;
         let place = Sha256::of(place.as_bytes());
         match self.memory.downloaded.get(&place) {
             Some(Downloaded::Several) => return Ok(resumes),
@@ -80,9 +107,7 @@ impl Catalog {
             Some(Downloaded::One(known)) if known == content && !resumes => return Ok(false),
             _ => {}
         }
-        let partition = self.metadata.partition_after_split(place.as_bytes());
-        let partition = partition.unwrap_or_else(|| self.name_key(name).partition());
-        let key = Key::<Downloaded>::new(partition).with(place.as_bytes());
+        let key = self.downloaded_key(name, place);
         for _ in 0..MAX_ATTEMPTS {
             let seen = self.metadata.get(&key).await?;
             let (before, version) = seen.map(|seen| (seen.value, seen.version)).unzip();

@@ -1,10 +1,9 @@
 //! What gateways tell each other of recent requests, since a client's next one may reach any of them.
 //!
-//! Anyone who reads can cause a memo, so they have a fixed amount of room, and a new one pushes out
-//! the oldest on its board. One that the metadata refuses is known only to the node that made it.
-//! So is one that comes in a flood, since etcd keeps each version of a board for some minutes.
-//! Memos of damage have boards and a rate of their own, since no reader can cause those at will.
-//! A limited number of them are written even while the metadata is full.
+//! Anyone who reads can cause a memo, so they have a fixed amount of room, and a limited rate, since etcd
+//! keeps each version of a board for some minutes. One that is past either, or that the metadata refuses, is
+//! known only to the node that made it, and its caller is told so. Each topic has its own boards and rate.
+//! A limited number of memos of damage are written even while the metadata is full.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,10 +12,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Outcome, Partition, Record, Version, Versioned};
-use tessera_runtime::phase::{Phase, timed};
-use tessera_runtime::{ErrorKind, Reserve, Timestamp, patiently};
+use tessera_runtime::{ErrorKind, Reserve, Timestamp};
 use tessera_store::FileId;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::{Catalog, Error, MAX_ATTEMPTS, Result};
 
@@ -30,13 +28,12 @@ const WRITES_IN_A_MINUTE: u32 = 6000;
 /// That is at most 8 MB of the reserve, which purges need.
 const WRITES_WHILE_FULL: u32 = 5000;
 const MINUTE: Duration = Duration::from_secs(60);
-const LONGEST_WAIT_IN_PASSING: Duration = Duration::from_secs(2);
 
 /// How many boards this node has written.
 #[derive(Default)]
 pub(crate) struct Writes {
     /// For each topic, when the present minute began, and how many since.
-    lately: [Mutex<Option<(Instant, u32)>>; 2],
+    lately: [Mutex<Option<(Instant, u32)>>; 3],
     /// How many on the reserve since a memo of damage last found room.
     while_full: AtomicU32,
 }
@@ -54,8 +51,10 @@ impl Writes {
 /// Memos on one topic never crowd out those on another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Topic {
-    /// What clients have asked for.
+    /// What clients have asked for. No such memo pushes out another, so one that has been shared lasts.
     Requests,
+    /// What only few requests have to say. Here and below, a new memo pushes out the oldest on a full board.
+    Exceptions,
     /// Files that could not be read.
     Damage,
 }
@@ -83,6 +82,7 @@ impl Subject {
         let board = Key::new(self.partition).with([self.name.0[0]]);
         match self.topic {
             Topic::Requests => board,
+            Topic::Exceptions => board.with("exceptions"),
             Topic::Damage => board.with("damage"),
         }
     }
@@ -109,6 +109,12 @@ impl Board {
         self.0.iter().find(|memo| memo.subject == subject.name).copied()
     }
 
+    fn has_room_for(&self, subject: Subject) -> bool {
+        let others =
+            self.0.iter().filter(|it| it.subject != subject.name && it.at.age() < LIFETIME);
+        subject.topic != Topic::Requests || others.count() < MEMOS_ON_A_BOARD
+    }
+
     fn add(&mut self, new: Memo) {
         self.0.retain(|old| old.subject != new.subject && old.at.age() < LIFETIME);
         self.0.push(new);
@@ -132,24 +138,15 @@ impl Catalog {
         newest.and_then(|memo| memo.number)
     }
 
-    /// Says `number` of `subject`, or takes back what was said.
-    pub async fn leave_memo(&self, subject: Subject, number: Option<u64>) -> Result<()> {
+    /// Says `number` of `subject`, or takes back what was said. Returns whether other nodes can know that.
+    pub async fn leave_memo(&self, subject: Subject, number: Option<u64>) -> Result<bool> {
         let memo = Memo { subject: subject.name, number, at: Timestamp::now() };
         self.memory.unshared_memos.insert(subject, memo);
-        if unless_lasting(self.change_memo(subject, |_| number).await)? == Some(true) {
+        let is_shared = unless_lasting(self.change_memo(subject, |_| number).await)? == Some(true);
+        if is_shared {
             self.memory.unshared_memos.remove(&subject);
         }
-        Ok(())
-    }
-
-    /// The same, for a request that must not stand still because writes do. The write goes on behind it.
-    pub async fn leave_memo_in_passing(&self, subject: Subject, number: Option<u64>) {
-        let catalog = self.clone();
-        let may_pass = |error: &Error| error.kind() == ErrorKind::Retry;
-        let write = tokio::spawn(async move {
-            patiently(MINUTE, may_pass, || catalog.leave_memo(subject, number)).await
-        });
-        timed(Phase::Memo, timeout(LONGEST_WAIT_IN_PASSING, write)).await.ok();
+        Ok(is_shared)
     }
 
     /// Adds one to what is said of `subject`, unless that has reached `most`.
@@ -174,7 +171,8 @@ impl Catalog {
             if before.is_some_and(|memo| memo.number == number && memo.at.age() < RENEWAL) {
                 return Ok(true);
             }
-            if !self.memory.memo_writes.allow_another(subject.topic) {
+            if !board.has_room_for(subject) || !self.memory.memo_writes.allow_another(subject.topic)
+            {
                 return Ok(false);
             }
             board.add(Memo { subject: subject.name, number, at: Timestamp::now() });

@@ -35,7 +35,7 @@ impl Hub {
     pub async fn note_damage(&self, file: FileId, damage: u64) -> Result<()> {
         let left = hold(|| self.catalog.leave_memo(Subject::damage_in(file), Some(damage))).await;
         self.await_gateways().await;
-        left
+        left.map(drop)
     }
 
     /// Takes note of what a read that began at `sighting` has found under [`memo_key`].

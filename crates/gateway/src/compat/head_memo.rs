@@ -7,10 +7,10 @@
 
 use axum::http::header::{AUTHORIZATION, COOKIE, RANGE, USER_AGENT};
 use axum::http::{HeaderMap, HeaderValue};
-use tessera_catalog::{Catalog, Subject, Topic};
+use tessera_catalog::{Catalog, Naming};
 use tessera_chunking::Sha256;
 use tessera_http::Extent;
-use tessera_hub::hold;
+use tessera_hub::{FileInfo, hold};
 
 use super::releases::Quirk;
 use crate::error::Result;
@@ -21,45 +21,50 @@ pub(super) struct LastHead<'a> {
     pub(super) catalog: &'a Catalog,
     pub(super) request: &'a HeaderMap,
     pub(super) target: &'a Target,
+    /// Its [`movable_name`](super::resume::movable_name).
+    pub(super) revision: &'a str,
+    /// What the path holds now.
+    pub(super) file: &'a FileInfo,
 }
 
 #[tessera_runtime::boxed]
 impl LastHead<'_> {
-    pub(super) async fn note(&self, etag: &str) {
-        self.set(Some(number_of(etag))).await;
+    pub(super) async fn note(&self) {
+        if Quirk::DownloadsWithoutCookies.applies(self.request) {
+            self.catalog.note_named(self.naming()).await;
+        }
     }
 
-    /// Whether a GET without cookies begins a download whose HEAD named other content.
-    pub(super) async fn named_other_content(&self, etag: &str) -> Result<bool> {
+    /// Whether a GET without cookies begins a download whose HEAD may have named other content.
+    pub(super) async fn named_other_content(&self) -> Result<bool> {
         // hf_transfer asks for one byte, and fetches the rest from wherever that came from.
         let is_probe = self.request.get(RANGE).is_some_and(|range| range == "bytes=0-0");
         let begins = is_probe || Extent::of(self.request) == Extent::Start;
         if !begins || !lacks_cookies(self.request) {
             return Ok(false);
         }
-        let named = hold(|| self.catalog.memo(self.subject())).await?;
-        Ok(named.is_some_and(|named| named != number_of(etag)))
+        let naming = self.naming();
+        Ok(hold(|| self.catalog.may_have_named_other(&naming)).await?)
     }
 
     /// Erases the memo after one refusal, since the refused GET may be unrelated to that HEAD.
     pub(super) async fn forget(&self) {
-        self.set(None).await;
-    }
-
-    async fn set(&self, named: Option<u64>) {
         if Quirk::DownloadsWithoutCookies.applies(self.request) {
-            self.catalog.leave_memo_in_passing(self.subject(), named).await;
+            self.catalog.forget_named(self.naming()).await;
         }
     }
 
-    fn subject(&self) -> Subject {
+    fn naming(&self) -> Naming {
         let Target { name, revision, path } = self.target;
         let [token, agent] =
             [AUTHORIZATION, USER_AGENT].map(|it| self.request.get(it).map(HeaderValue::as_bytes));
-        Subject {
-            topic: Topic::Requests,
-            partition: self.catalog.name_key(name).partition(),
-            name: Sha256::of(format!("{token:?}{agent:?}{name}\0{revision}\0{path}").as_bytes()),
+        Naming {
+            subject: Sha256::of(format!("{token:?}{agent:?}{name}\0{revision}\0{path}").as_bytes()),
+            name: name.clone(),
+            revision: self.revision.to_owned(),
+            path: path.clone(),
+            content: self.file.blob,
+            number: number_of(&self.file.etag()),
         }
     }
 }

@@ -77,17 +77,22 @@ impl ResolveRequest<'_> {
         let file = &self.resolved.file;
         let jar = Jar::new(self.headers, self.target, &file.etag());
         let (named, given) = (jar.agrees(Note::Named), jar.agrees(Note::Given));
-        let last_head =
-            LastHead { catalog: self.hub.catalog(), request: self.headers, target: self.target };
+        let last_head = LastHead {
+            catalog: self.hub.catalog(),
+            request: self.headers,
+            target: self.target,
+            revision,
+            file,
+        };
         if self.method == Method::HEAD {
             if file.xet_hash.is_none() {
                 return Ok(Verdict::Serve { cookies: Vec::new() });
             }
-            Box::pin(last_head.note(&file.etag())).await;
+            Box::pin(last_head.note()).await;
             return Ok(Verdict::Serve { cookies: jar.write(Note::Named, true) });
         }
         let extent = Extent::of(self.headers);
-        let named_other_content = Box::pin(last_head.named_other_content(&file.etag())).await?;
+        let named_other_content = Box::pin(last_head.named_other_content()).await?;
         if extent == Extent::Closed && !named_other_content {
             // It is a read of its own, such as a block of `HfFileSystem`.
             return Box::pin(self.check_block()).await;

@@ -53,6 +53,6 @@ impl Tally<'_> {
     fn subject(&self, parts: Parts) -> Subject {
         let Origin { file: FileId { repository, sha256 }, size, .. } = self.0;
         let name = Sha256::of(format!("{parts:?} of {repository} {sha256} {size}").as_bytes());
-        Subject { topic: Topic::Requests, partition: repository.partition(), name }
+        Subject { topic: Topic::Exceptions, partition: repository.partition(), name }
     }
 }
