@@ -10,12 +10,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use tessera_objects::{Error, Result};
-use tessera_runtime::{Reserve, fault};
+use tessera_runtime::{Reserve, apart, fault};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -358,14 +358,22 @@ impl PlacesBucket {
         let room = self.0.under_way.lock().entry(member.disk.clone()).or_insert_with(new).clone();
         let kib = u32::try_from(request.len() >> 10).unwrap_or(u32::MAX);
         let kib = kib.clamp(KIB_FOR_EACH_CALL, KIB_UNDER_WAY);
-        let (link, deadline) = (self.0.directory.link(member), Instant::now() + PATIENCE);
-        let late = |_| unavailable("it does not answer");
-        let room = timeout_at(deadline, room.acquire_many_owned(kib)).await.map_err(late)?;
-        let call = tokio::spawn(async move {
-            let _held_until_the_end = room;
-            timeout_at(deadline, link.ask(request)).await.map_err(late)?
-        });
-        call.await.map_err(|error| unavailable(error.to_string()))?
+        let (link, late) = (self.0.directory.link(member), |_| unavailable("it does not answer"));
+        let send = move |room| {
+            tokio::spawn(async move {
+                let _held_until_the_end = room;
+                timeout(PATIENCE, link.ask(request)).await.map_err(late)?
+            })
+        };
+        // A caller who leaves takes its call out of the queue. One that has been sent goes on.
+        let call = match room.clone().try_acquire_many_owned(kib) {
+            Ok(room) => Ok(send(room)),
+            Err(_) => {
+                let room = timeout(PATIENCE, room.acquire_many_owned(kib));
+                apart(room.map_ok(|room| send(room.expect("it is never closed")))).await
+            }
+        };
+        call.map_err(late)?.await.map_err(|error| unavailable(error.to_string()))?
     }
 
     /// Sends one call to every place, and returns once three have taken it.

@@ -16,7 +16,7 @@ use tessera_disk::{
 };
 use tessera_metadata::Metadata;
 use tessera_objects::Result;
-use tessera_runtime::KeyedMutex;
+use tessera_runtime::{KeyedMutex, apart};
 use tokio::time::Instant;
 
 use crate::link::Link;
@@ -187,16 +187,20 @@ impl Records {
     }
 
     /// A volume as it was at some time.
-    pub(crate) async fn volume(&self, id: VolumeId) -> Result<Arc<Volume>> {
-        let known = || self.volumes.read().get(&id).cloned();
-        if let Some(volume) = known() {
+    pub(crate) async fn volume(self: &Arc<Self>, id: VolumeId) -> Result<Arc<Volume>> {
+        let known = move |records: &Self| records.volumes.read().get(&id).cloned();
+        if let Some(volume) = known(self) {
             return Ok(volume);
         }
-        let _alone = self.lookups.take(id).await;
-        match known() {
-            Some(volume) => Ok(volume),
-            None => self.current_volume(id).await,
-        }
+        let records = self.clone();
+        let look_up = async move {
+            let _alone = records.lookups.take(id).await;
+            match known(&records) {
+                Some(volume) => Ok(volume),
+                None => records.current_volume(id).await,
+            }
+        };
+        apart(look_up).await
     }
 
     /// A volume as it is now. That it has no record says nothing of its objects.

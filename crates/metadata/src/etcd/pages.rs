@@ -13,6 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use tessera_runtime::apart;
 
 use super::answer::Answer;
 use super::assignments::Assignment;
@@ -76,6 +77,7 @@ impl Cursor {
 }
 
 /// The group that has the partition at the first page has the other pages too, even if it then moves.
+/// A read may take a member's turn to poll or probe, and a stream often stands still, so each runs apart.
 pub(super) fn pages(
     router: &Router,
     partition: Partition,
@@ -87,16 +89,17 @@ pub(super) fn pages(
         let Some(cursor) = cursor else { return Ok(None) };
         let (mut answer, source) = match source {
             None => {
-                let read = |lanes, _| first_page(lanes, partition, cursor.read());
+                let read = |lanes, _| apart(first_page(lanes, partition, cursor.read()));
                 router.read(partition, Freshness::Linearizable, read).await?
             }
             Some((lanes, revision)) => {
                 // A page of an earlier revision cannot change, so it needs no stamp.
                 let read = vec![cursor.read().at_revision(revision)];
-                let answer = lanes
-                    .group
-                    .read_records(read, None, Freshness::Linearizable, SCAN_GRACE)
-                    .await?;
+                let group = lanes.group.clone();
+                let read = async move {
+                    group.read_records(read, None, Freshness::Linearizable, SCAN_GRACE).await
+                };
+                let answer = apart(read).await?;
                 (answer, (lanes, revision))
             }
         };
