@@ -46,6 +46,9 @@ pub(super) struct Ledger {
 #[derive(Default)]
 pub(super) struct Balance {
     pub(super) quota: Option<Quota>,
+    /// Whether a read has ever been answered. Until then, `quota` says nothing.
+    is_known: bool,
+    /// When the last read ended, or was no longer waited for.
     read_at: Option<Instant>,
     /// How often this node has written the record. A read that one of those overtook is out of date.
     writes: u64,
@@ -68,7 +71,7 @@ impl Balance {
         if quota.is_none() {
             (self.unreported_bytes, self.unfinished_bytes) = (0, 0);
         }
-        (self.quota, self.read_at) = (quota, Some(Instant::now()));
+        (self.quota, self.is_known, self.read_at) = (quota, true, Some(Instant::now()));
     }
 }
 
@@ -117,20 +120,31 @@ impl Ledger {
         self.balance.lock().read_at.is_none_or(|at| at.elapsed() >= REMEMBERED_FOR)
     }
 
-    /// Reads the record if it was last read long ago, and returns it if it did.
-    pub(super) async fn refresh(&self) -> Option<Quota> {
+    pub(super) fn is_known(&self) -> bool {
+        self.balance.lock().is_known
+    }
+
+    /// Like [`Self::read`]. Most accounts have no quota, and for them a glance will do. A new one may be noticed late.
+    pub(super) async fn look(self: Arc<Self>) -> Result<Option<Quota>> {
+        if self.quota().is_some() || self.metadata.glance().get(&self.key()).await?.is_some() {
+            return self.read().await;
+        }
+        let balance = &mut *self.balance.lock();
+        (balance.is_known, balance.read_at) = (true, Some(Instant::now()));
+        Ok(None)
+    }
+
+    /// Reads the record if it was last read long ago, and returns it if it did. A slow read goes on behind.
+    pub(super) async fn refresh(self: &Arc<Self>) -> Option<Quota> {
         if !self.is_stale() {
             return None;
         }
-        let read = async {
-            // Most accounts have no quota, and for them a glance will do. A new one may be noticed late.
-            if self.quota().is_none() && self.metadata.glance().get(&self.key()).await?.is_none() {
-                return Ok(None);
-            }
-            self.read().await
-        };
-        let read = timeout(PATIENCE, read).await;
+        let mut look = Box::pin(self.clone().look());
+        let read = timeout(PATIENCE, &mut look).await;
         self.balance.lock().read_at = Some(Instant::now());
+        if read.is_err() {
+            tokio::spawn(look);
+        }
         read.ok()?.ok()?
     }
 

@@ -34,7 +34,7 @@ pub(crate) use self::ledger::Ledgers;
 pub use self::reservation::Reservation;
 use crate::{Error, RepositoryId, Result, Store};
 
-/// An upload goes ahead with what was last known if a record takes longer than this to read or write.
+/// An upload goes ahead with what was last known, if anything is, when a record takes longer than this to read or write.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long an upload that seems not to fit waits for a count, before it looks again.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
@@ -79,7 +79,14 @@ impl Store {
         files: &[(u64, Option<Sha256>)],
     ) -> Result<Reservation> {
         let ledger = self.ledger(repository.account());
-        if files.iter().all(|(size, _)| *size == 0) || !self.has_quota(&ledger, repository).await {
+        if files.iter().all(|(size, _)| *size == 0) {
+            return Ok(Reservation::default());
+        }
+        // An account whose record could not be read may well have a quota.
+        if !ledger.is_known() {
+            self.count_if_due(&ledger, self.patiently(|| ledger.clone().look()).await?);
+        }
+        if !self.has_quota(&ledger, repository).await {
             return Ok(Reservation::default());
         }
         let files: BTreeSet<_> = files.iter().copied().collect();
@@ -108,9 +115,11 @@ impl Store {
         self.ledger(repository.account()).refresh().await;
     }
 
-    /// Whether a repository's files count against a quota.
+    /// Whether a repository's files count against a quota, or may do so.
     pub async fn is_under_quota(&self, repository: RepositoryId) -> bool {
-        self.has_quota(&self.ledger(repository.account()), repository).await
+        let ledger = self.ledger(repository.account());
+        self.count_if_due(&ledger, ledger.refresh().await);
+        !ledger.is_known() || self.has_quota(&ledger, repository).await
     }
 
     /// Refuses files that will not fit, before they are sent.
@@ -122,11 +131,15 @@ impl Store {
         self.reserve(repository, files).await.map(drop)
     }
 
-    /// Whether the ledger has a quota, and that is the one of this repository's owner.
-    async fn has_quota(&self, ledger: &Arc<Ledger>, repository: RepositoryId) -> bool {
-        if ledger.refresh().await.is_some_and(|quota| quota.needs_daily_count()) {
+    fn count_if_due(&self, ledger: &Arc<Ledger>, just_read: Option<Quota>) {
+        if just_read.is_some_and(|quota| quota.needs_daily_count()) {
             self.begin_recount(ledger, Instant::now());
         }
+    }
+
+    /// Whether the ledger has a quota, and that is the one of this repository's owner.
+    async fn has_quota(&self, ledger: &Arc<Ledger>, repository: RepositoryId) -> bool {
+        self.count_if_due(ledger, ledger.refresh().await);
         let Some(quota) = ledger.quota() else { return false };
         match timeout(PATIENCE, self.tenures(&[repository])).await {
             Ok(Ok(tenures)) => tenures[0].counts_for(&quota.account),

@@ -27,6 +27,8 @@ pub(crate) struct LosesAReply {
     loses_the_commit: AtomicBool,
     /// While this is set, every write of a quota's record meets a conflict, after a second.
     pub(crate) quotas_conflict: AtomicBool,
+    /// How long each read of a quota's record takes.
+    pub(crate) quota_read_takes: Mutex<Duration>,
     /// If this is set, the next scan takes five seconds.
     pub(crate) scan_stalls: AtomicBool,
     /// While this is set, every scan fails.
@@ -38,6 +40,10 @@ pub(crate) struct LosesAReply {
 #[tessera_runtime::boxed]
 impl Engine for LosesAReply {
     async fn get_many(&self, partition: Partition, keys: Vec<Bytes>) -> Result<Vec<Option<Entry>>> {
+        let delay = *self.quota_read_takes.lock();
+        if !delay.is_zero() && keys.iter().any(|key| key.starts_with(b"quota/")) {
+            tokio::time::sleep(delay).await;
+        }
         self.engine.get_many(partition, keys).await
     }
 

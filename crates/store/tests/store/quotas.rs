@@ -146,3 +146,19 @@ async fn a_purge_frees_room_at_once_although_the_last_count_was_held_up() {
         assert!(fits(&store, 2).await, "refused after a stall of {stalls}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_reads_switch_no_quota_off_and_refuse_nobody_else() {
+    let (engine, store) = LosesAReply::store();
+    let (informed_earlier, uninformed) = (cold(&store), cold(&store));
+    assert!(fits(&informed_earlier, 1).await);
+    store.set_quota("ada", Some(1500)).await.unwrap();
+    *engine.quota_read_takes.lock() = Duration::from_millis(1200);
+    assert!(!fits(&uninformed, 2).await);
+    uninformed.require_room(repository("bob"), &[(5000, None)]).await.unwrap();
+
+    sleep(Duration::from_secs(10)).await;
+    informed_earlier.learn_quota(repository("ada")).await;
+    sleep(Duration::from_secs(1)).await;
+    assert!(!fits(&informed_earlier, 2).await);
+}
