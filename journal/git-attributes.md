@@ -37,4 +37,4 @@ A file that is uploaded again unchanged does not count.
 
 ## Older commits
 
-They cannot change. A branch is mended by the next commit that makes all files be judged. That is any commit if its rules had run out of room, and otherwise any change to a `.gitattributes` by the API.
+They cannot change. A branch is mended by the next commit that makes all files be judged. That is any commit if its files fit in one node of the catalog's tree, or if its rules had run out of room, and otherwise any change to a `.gitattributes` by the API.

@@ -4,7 +4,7 @@
 //! goes into the file that would otherwise decide, since a deeper one overrides all above it.
 //!
 //! Usually only the edit's own paths are looked at. All files are, once a `.gitattributes` changes, gets its first
-//! rule, or has no room. Only rules for inline files are ever left out, which git then shows as changed.
+//! rule, or has no room, and if they are few. Only rules for inline files are ever left out, which git then shows as changed.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +18,7 @@ use super::attributes::{Added, MOST_ADDED_BYTES, NAME, folder_ruled_by};
 use super::folders::{Folders, check_git_path};
 use super::recent::Recent;
 use super::rules::{Filter, Rules};
+use crate::tree::Node;
 use crate::{Catalog, Edit, File, GitId, Result, Tree};
 
 const FILES_AT_ONCE: usize = 2000;
@@ -156,6 +157,19 @@ impl Amender<'_> {
                 }
             }
             tokio::task::coop::consume_budget().await;
+        }
+        // A small tree is in memory by now. Git or an earlier release may have left some of it without rules.
+        if let Some(Node::Leaf(files)) = self.files.top().await?.as_deref() {
+            let is_unread =
+                |path: &str| folder_ruled_by(path).is_some_and(|it| !sheets.0.contains_key(it));
+            let is_wrong = |path: &str| sheets.decide(path).0 != Filter::Lfs && path != NAME;
+            if files.iter().any(|(_, file)| file.lfs)
+                && files
+                    .iter()
+                    .any(|(path, file)| if file.lfs { is_wrong(path) } else { is_unread(path) })
+            {
+                return Ok(None);
+            }
         }
         let mut amendments = Vec::new();
         for (prefix, mut sheet) in sheets.0.into_iter().filter(|it| it.1.entry.is_some()) {

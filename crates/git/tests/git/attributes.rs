@@ -145,6 +145,20 @@ async fn lines_that_git_lfs_has_written_after_ours_stay_in_force() {
 }
 
 #[tokio::test]
+async fn any_commit_mends_the_rules_of_a_small_repository() {
+    for spoil in ["git mv a/b.bin c.bin", "echo '* -filter' > a/.gitattributes; git add a"] {
+        let it = Served::new().await;
+        it.put(&[("a/b.bin", it.large("large").await)]).await;
+        it.fetch().await.unwrap();
+        it.git(&format!("git checkout -q .; {spoil}; git commit -qm Spoil"));
+        it.push().await.unwrap();
+        assert_eq!(it.misread().await.len(), 1);
+        it.put(&[("README.md", it.inline("small").await)]).await;
+        it.assert_read_rightly().await;
+    }
+}
+
+#[tokio::test]
 async fn a_commit_is_refused_if_its_rules_would_have_no_place() {
     let it = Served::new().await;
     it.put(&[(".gitattributes/notes", it.inline("small").await)]).await;
