@@ -89,6 +89,7 @@ Asking the hub about each switched repository would not help while it refuses he
 keep a revoked token alive. So only two answers are ignored, each of which contradicts an earlier one in a way that no revocation does
 (`refusals.rs`). A member who is refused in all of an organisation's repositories looks just like one who has lost her role, and is refused
 until the hub relents. The price is that a token whose scope is edited, on a hub whose `whoami` does not say so, may keep its earlier rights.
+That price was too high, and [only the refusal that hits the operator too is still ignored](bugs/token_that_the_hub_refuses_keeps_its_rights.md).
 
 ## The verdict without proof
 

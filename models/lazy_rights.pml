@@ -1,19 +1,22 @@
-/* Legacy tokens are tried after a repository's switch, and not before it (rights/sweep.rs, late_trials.rs).
+/* Legacy tokens are tried after a repository's switch, and not before it (rights/sweep.rs, late_trials.rs, rechecks.rs).
  *
  * A switch reads no token. It marks its repository, where a token then needs the hub's yes. Sweeps try the
  * tokens there and remove the mark. They may overlap, and stall for ever. A token that gains rights is untried
  * under its owner until a round has tried it on all that has switched. The operator may narrow a token, which
  * is then tried for less, while a gateway still goes by its earlier record.
  *
- * One repository, and one token that is new at first. The hub may limit it there without saying so.
+ * One repository, and one token that is new at first. The hub may limit it there without saying so, and may
+ * lower it once after the sweep. A gateway asks again when its last yes is a lifetime old, and so does `verify`.
  *
- * Checked: no request gets more than the hub allows it. Once `verify` has let the hub go, none is refused
+ * Checked: no request gets more than the hub allowed it a lifetime ago. Once `verify` has let the hub go, none is refused
  * for the mark. A duplicate counts as made in Tessera, so the hub is never asked about it. Nobody reads it whom the
- * hub denies its source. */
+ * hub denied its source from the first. */
 #define READ 1
 #define WRITE 2
 
 byte allowed;                    /* by the hub, in this repository */
+byte at_first, lately;           /* the same before it was lowered, and a lifetime ago */
+byte left = WRITE;               /* what an examination after that has left the token */
 bool is_switched, is_marked, hub_is_off, has_copy;
 bool is_listed;                  /* under its owner */
 /* The token's record. `known` is the most that it has where it is untried under the owner, and `named` in this
@@ -22,12 +25,13 @@ byte rights, known = WRITE, named = WRITE, gains;
 byte cached, cached_in_copy;     /* what a gateway's copy of that record allows, here and in the duplicate */
 
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
-#define GIVEN MIN(rights, MIN(known, named))
+#define GIVEN MIN(MIN(rights, left), MIN(known, named))
 #ifdef BUG_COPY_FORGETS_ITS_SOURCE
 #define GIVEN_IN_COPY MIN(rights, known)
 #else
 #define GIVEN_IN_COPY (named < READ -> 0 : MIN(rights, known))
 #endif
+#define IS_OLD (lately < at_first)  /* before that, the gateway may go by the trials alone */
 #define READ_RECORD atomic { cached = GIVEN; cached_in_copy = GIVEN_IN_COPY }
 
 proctype worker() {
@@ -97,6 +101,11 @@ proctype operator() {
   end: atomic { rights == WRITE -> rights = READ }
 }
 
+proctype hub() {
+  end: atomic { is_switched && !is_marked && !hub_is_off && allowed > 0 -> allowed-- };
+  lately = allowed
+}
+
 proctype verify() {
   end: atomic {
 #ifdef BUG_VERIFY_IGNORES_THE_MARK
@@ -104,7 +113,8 @@ proctype verify() {
 #else
     is_switched && !is_marked
 #endif
-    -> hub_is_off = true }
+    -> if :: allowed < at_first -> left = allowed; READ_RECORD :: else fi;
+       hub_is_off = true }
 }
 
 proctype gateway() {
@@ -116,11 +126,20 @@ proctype gateway() {
 #else
   :: atomic { is_switched && !is_marked -> has_copy = true }
 #endif
-  :: atomic { has_copy && cached_in_copy > 0 -> assert(allowed >= READ) }
+  :: atomic { has_copy && cached_in_copy > 0 -> assert(at_first >= READ) }
   :: atomic { is_switched && cached > 0 ->
        if :: access = READ :: access = cached fi;
        assert(!(hub_is_off && is_marked));
-       assert(is_marked || access <= allowed);          /* where it is marked, the hub itself decides */
+       if
+       :: IS_OLD && !hub_is_off && !is_marked && access > allowed ->
+#ifndef BUG_REFUSAL_IS_DROPPED
+          left = allowed; READ_RECORD; access = 0
+#else
+          skip
+#endif
+       :: else
+       fi;
+       assert(is_marked || access <= lately);           /* where it is marked, the hub itself decides */
        access = 0 }
   od
 }
@@ -128,5 +147,6 @@ proctype gateway() {
 init {
   atomic {
     select(allowed : 0 .. 2);
-    run worker(); run sweep(); run sweep(); run gain(READ); run gain(WRITE); run operator(); run verify(); run gateway() }
+    at_first = allowed; lately = allowed;
+    run worker(); run sweep(); run sweep(); run gain(READ); run gain(WRITE); run operator(); run hub(); run verify(); run gateway() }
 }

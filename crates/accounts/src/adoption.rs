@@ -70,6 +70,8 @@ pub struct ReportedRights {
     pub roles: BTreeMap<String, Option<Access>>,
     /// The most that the token may do.
     pub access: Option<Access>,
+    /// When it stops working. Only an examination takes an earlier end away.
+    pub expires: Option<Timestamp>,
     /// Whether the hub allows it less than the fields above say.
     pub is_limited: bool,
     /// The repositories whose refusals show that.
@@ -132,11 +134,12 @@ impl ReportedRights {
             roles.set(name, role.or(earlier).or(Some(Access::Write)));
         }
         let mut scope = old.map_or_else(Scope::everything, |old| old.scope.clone());
+        scope.expires = self.expires.or(scope.expires.filter(|_| !self.was_tried));
         let access = self.access.unwrap_or(scope.access);
         let mut refused_in = before.map(|before| before.refused_in.clone()).unwrap_or_default();
         let extent = match before.map_or(RightsAccuracy::Whole, |before| before.extent) {
             _ if !self.limits.is_empty() => {
-                scope = Scope { access, limits: self.limits.clone(), expires: None };
+                scope = Scope { access, limits: self.limits.clone(), ..scope };
                 RightsAccuracy::Stated
             }
             RightsAccuracy::Stated => {

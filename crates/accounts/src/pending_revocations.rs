@@ -106,6 +106,7 @@ impl TokenCheck {
             adoption.extent = RightsAccuracy::Unknown;
         }
         token.scope.access = token.scope.access.min(vouched.access.unwrap_or(token.scope.access));
+        token.scope.expires = token.scope.expires.into_iter().chain(vouched.expires).min();
         token
     }
 }

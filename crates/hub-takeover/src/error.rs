@@ -84,6 +84,8 @@ pub enum Error {
         "the legacy hub does not say whether token {0} still stands: if this lasts while it answers for others, revoke the token"
     )]
     TokenUnconfirmed(tessera_accounts::TokenId),
+    #[error("the legacy hub has not confirmed this token for too long")]
+    TokenPastGrace,
     #[error("the job has been given to another worker")]
     LeaseLost,
     #[error("the legacy hub's history of {0} contradicts itself")]
@@ -169,6 +171,7 @@ impl Error {
             | Self::OtherIncarnation(_)
             | Self::HubNotCredible(_)
             | Self::TokenUnconfirmed(_)
+            | Self::TokenPastGrace
             | Self::TokenUntried(_) => ErrorKind::Retry,
             Self::NameSetAside(_) | Self::NameUsedHere(_) | Self::Incomplete(_) => {
                 ErrorKind::Conflict

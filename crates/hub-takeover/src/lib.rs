@@ -126,6 +126,8 @@ pub struct Settings {
     pub hold: Duration,
     /// How long the legacy hub's word on a token is relied on before it is asked again.
     pub token_lifetime: Duration,
+    /// How long legacy tokens go on working while the legacy hub does not answer.
+    pub token_grace: Duration,
     /// Whether files that are pulled before `migrate start` are stored.
     pub stores_pulls_early: bool,
 }
@@ -139,6 +141,7 @@ impl Default for Settings {
             tolerated_latency: Duration::from_millis(250),
             hold: Duration::from_secs(25),
             token_lifetime: Duration::from_secs(30),
+            token_grace: Duration::from_secs(300),
             stores_pulls_early: false,
         }
     }

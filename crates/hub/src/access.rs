@@ -316,6 +316,11 @@ impl Hub {
             false => caller.clone(),
         };
         let repository = admit_by_our_rules(caller, name, found, access)?;
+        let (caller, repository) = match self.recheck(caller, &repository, access).await? {
+            Some(now) => (now.clone(), admit_by_our_rules(&now, name, Some(repository), access)?),
+            None => (caller.clone(), repository),
+        };
+        let caller = &caller;
         if !awaits_trial(caller, &repository, access) {
             return Ok(repository);
         }
@@ -334,6 +339,30 @@ impl Hub {
         let repository = admit_by_our_rules(caller, name, Some(repository), access)?;
         let refusal = if is_let_in.is_some() { Error::TokenNotLetIn } else { Error::TokenUntried };
         (!awaits_trial(caller, &repository, access)).then_some(repository).ok_or(refusal)
+    }
+
+    /// The caller's rights as they are now, if this access rests on a trial and the legacy hub has since refused it.
+    async fn recheck(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<Option<Caller>> {
+        let rests_on_a_trial = || {
+            (repository.private || access == Access::Write)
+                && repository.authority.is_switched()
+                && repository.grants.is_none()
+                && caller.depends_on_trials(access, repository.name.owner(), origin_of(repository))
+                && !awaits_trial(caller, repository, access)
+        };
+        let Some(upstream) = self.upstream().filter(|_| rests_on_a_trial()) else {
+            return Ok(None);
+        };
+        let asking = hold(|| upstream.recheck_right(caller, repository, access));
+        if !timed(Phase::Token, Box::pin(asking)).await? {
+            return Ok(None);
+        }
+        self.as_of_now_for(caller, Some((&repository.name, access))).await.map(Some)
     }
 
     /// Whether a listing may show a private repository to the caller. While their token's trials are

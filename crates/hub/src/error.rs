@@ -54,6 +54,10 @@ pub enum Error {
     )]
     TokenNotLetIn,
     #[error(
+        "the legacy hub has been silent for too long, and may have revoked this token: try again later, or ask an operator to raise --legacy-token-grace"
+    )]
+    TokenPastGrace,
+    #[error(
         "this token is new here, and there is no room to record its rights: ask an operator to add space"
     )]
     TokenUnrecorded,
@@ -195,6 +199,7 @@ impl Error {
             | Self::TokenNotShown
             | Self::TokenUntried
             | Self::TokenNotLetIn
+            | Self::TokenPastGrace
             | Self::Unswept(_)
             | Self::PurgedMeanwhile(_) => ErrorKind::Retry,
             Self::NotYetSwitched(_)

@@ -24,7 +24,9 @@ where
     E: Into<Error>,
 {
     // These refusals are answers and no outage, and they last until somebody acts.
-    let is_lasting = |error: &Error| matches!(error, Error::TokenNotLetIn | Error::Renamed);
+    let is_lasting = |error: &Error| {
+        matches!(error, Error::TokenNotLetIn | Error::TokenPastGrace | Error::Renamed)
+    };
     let may_pass = move |error: &Error| error.kind() == ErrorKind::Retry && !is_lasting(error);
     patiently(LONGEST_HOLD, may_pass, move || attempt().err_into()).await
 }

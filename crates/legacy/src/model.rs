@@ -33,6 +33,8 @@ pub struct Identity {
     pub reads_only: bool,
     /// Whether the hub says that the token has rights of its own choosing, as a fine-grained one has.
     pub is_limited: bool,
+    /// When the token stops working, if the hub says.
+    pub expires: Option<Timestamp>,
     /// The hub's id for the account behind each of those names, where it gives one.
     pub ids: BTreeMap<String, String>,
 }

@@ -32,7 +32,10 @@ impl Rights for Forwarding {
         secret: &str,
         intent: Option<RequestedAccess<'_>>,
     ) -> Result<Option<Caller>> {
-        Ok(self.migration.rights.authenticate(secret, intent).await?)
+        match self.migration.rights.authenticate(secret, intent).await {
+            Err(crate::Error::TokenPastGrace) => Err(tessera_hub::Error::TokenPastGrace),
+            outcome => Ok(outcome?),
+        }
     }
 
     async fn keep_if_new(&self, secret: &str) {
@@ -58,6 +61,15 @@ impl Rights for Forwarding {
         access: Access,
     ) -> Result<Option<bool>> {
         Ok(self.migration.rights.try_for_request(caller, repository, access).await?)
+    }
+
+    async fn recheck_right(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<bool> {
+        Ok(self.migration.rights.recheck_right(caller, repository, access).await?)
     }
 
     async fn permit(

@@ -7,9 +7,9 @@
 //! | Question | Files |
 //! |---|---|
 //! | Whose is a token? | `tokens`, `new_tokens`, `read_budget`, `stored_tokens`, `name_conflicts`, `earlier_tokens` |
-//! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations` |
+//! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations`, `rechecks` |
 //! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `unsupported_scopes` |
-//! | Has it ended? | `revocations`, `revalidation`, `suspect_refusals` |
+//! | Has it ended? | `revocations`, `revalidation`, `suspect_refusals`, `outage` |
 //! | May the operator lower its user's role? | `roles` |
 
 pub(crate) mod confirmations;
@@ -18,8 +18,10 @@ pub(crate) mod first_uses;
 mod late_trials;
 pub(crate) mod name_conflicts;
 pub(crate) mod new_tokens;
+mod outage;
 pub(crate) mod permission_checks;
 pub(crate) mod read_budget;
+mod rechecks;
 mod revalidation;
 pub(crate) mod revocations;
 pub(crate) mod roles;
@@ -51,8 +53,10 @@ use crate::rights::confirmations::Confirmations;
 use crate::rights::first_uses::FirstUses;
 use crate::rights::late_trials::Rounds;
 use crate::rights::new_tokens::NewTokens;
+use crate::rights::outage::Answers;
 use crate::rights::permission_checks::PermissionChecks;
 use crate::rights::read_budget::ReadBudget;
+use crate::rights::rechecks::Rechecks;
 use crate::rights::revocations::Questions;
 use crate::rights::stored_tokens::StoredTokens;
 use crate::rights::suspect_refusals::Refusals;
@@ -80,6 +84,8 @@ pub(crate) struct TokenRights {
     pub(crate) new_tokens: Arc<NewTokens>,
     pub(crate) read_budget: Arc<ReadBudget>,
     pub(crate) confirmations: Arc<Confirmations>,
+    pub(crate) rechecks: Arc<Rechecks>,
+    pub(crate) answers: Arc<Answers>,
     pub(crate) first_uses: Arc<FirstUses>,
     pub(crate) permits: Arc<PermissionChecks>,
     pub(crate) exceptions: Arc<Exceptions>,

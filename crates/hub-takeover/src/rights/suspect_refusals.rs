@@ -2,8 +2,7 @@
 //!
 //! What the hub says of a token also decides in the repositories that have switched. So a false
 //! refusal would lock a user out of repositories over which the hub has no authority any more.
-//! A refusal is ignored if it contradicts an earlier answer in a way that no revocation, and no
-//! change of a role, would. The token then keeps the rights that it had, and gains none.
+//! A refusal that hits the operator's token too is the hub's own failure, and counts as an outage (`outage.rs`).
 
 use std::sync::Arc;
 
@@ -70,25 +69,15 @@ impl Refusals {
         Ok(matches!(error, LegacyError::OperatorRejected) || error.status() == Some(403))
     }
 
-    /// Whether the hub refuses a token in all of its user's own repositories that `own` tried,
-    /// although it has admitted the same token to one of them before. A user can lose a role in an
-    /// organisation, but not in her own account. A token that is really limited is still admitted
-    /// where it was.
-    pub(crate) async fn contradicts_itself(&self, token: TokenId, own: &Probe) -> Result<bool> {
-        let Some(role) = own.role else { return Ok(false) };
+    /// Records what a probe of its user's `own` repositories has shown, for a sweep that cannot decrypt the token.
+    pub(crate) async fn note_admitted(&self, token: TokenId, own: &Probe) -> Result<()> {
+        let Some(Role::Everywhere(access)) = own.role else { return Ok(()) };
         let key = self.admitted_key(token);
-        let earlier: Option<Admitted> = self.metadata.get(&key).await?.map(|found| found.value);
-        let Role::Everywhere(access) = role else {
-            return Ok(earlier.is_some_and(|Admitted { access, to }| {
-                own.tried.iter().all(|(_, now)| *now < Some(access))
-                    && own.tried.iter().any(|(name, _)| to.contains(name))
-            }));
-        };
         let now = Admitted { access, to: own.tried.iter().map(|(name, _)| name.clone()).collect() };
-        if earlier.as_ref() != Some(&now) {
+        if self.metadata.get(&key).await?.is_none_or(|earlier| earlier.value != now) {
             self.metadata.put(&key, &now).await?;
         }
-        Ok(false)
+        Ok(())
     }
 
     /// What the hub gave a token in one of its user's own repositories, if that was among the few last tried.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{join, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use tessera_accounts::{Access, Caller, Origin, ReportedRights, Token, TokenId};
 use tessera_catalog::{Kind, Repository, RepositoryName};
@@ -195,20 +195,18 @@ impl TokenRights {
             return Ok(BTreeSet::new());
         };
         heed(Some(&as_stated(&identity)));
+        self.answers.note(id);
         let owners = [&identity.user].into_iter().chain(identity.organisations.keys());
-        let record = record.as_ref();
+        let (record, user) = (record.as_ref(), &identity.user);
         let probes = owners.map(|owner| async move {
             let also = also.filter(|name| name.owner() == owner);
-            if record.is_some_and(|record| record.access_under(owner) < Some(Access::Write)) {
-                self.forget_leave_to_write(id, owner);
+            let (probe, is_new) = self.probe(secret, owner, also).await?;
+            if is_new && owner == user {
+                self.refusals.note_admitted(id, &probe).await?;
             }
-            Result::<_>::Ok((owner.as_str(), self.probe(secret, owner, also).await?))
+            Result::<_>::Ok((owner.as_str(), probe))
         });
-        let mut probes = try_join_all(probes).await?;
-        if self.refusals.contradicts_itself(id, &probes[0].1).await? {
-            tracing::warn!(token = %id, "the legacy hub refuses a token in its user's own repositories");
-            probes.iter_mut().for_each(|(_, probe)| *probe = Probe::default());
-        }
+        let probes = try_join_all(probes).await?;
         let roles = probes.iter().map(|(owner, probe)| (*owner, probe.role)).collect();
         let mut vouched = judge(&identity, &roles);
         heed(Some(&vouched));
@@ -294,28 +292,22 @@ impl TokenRights {
         Ok(BTreeSet::new())
     }
 
-    /// Forgets a trial that let a token write, since another node may have been refused after it.
-    fn forget_leave_to_write(&self, id: TokenId, owner: &str) {
-        let writes = Some(Role::Everywhere(Access::Write));
-        self.tokens_probed.remove_if(&(id, owner.to_owned()), |(probe, _)| probe.role == writes);
-    }
-
-    /// What trying a token on one owner's repositories shows. Each node tries it now and then, and
-    /// takes the chance to see whether the operator's token sees as much.
+    /// What trying a token on one owner's repositories shows, and whether that is a new trial. Each node makes
+    /// one now and then, and takes the chance to see whether the operator's token sees as much.
     async fn probe(
         &self,
         secret: &str,
         owner: &str,
         also: Option<&RepositoryName>,
-    ) -> Result<Probe> {
+    ) -> Result<(Probe, bool)> {
         let key = (TokenId::of(Sha256::of(secret.as_bytes())), owner.to_owned());
         if let Some((probe, at)) = self.tokens_probed.get(&key).filter(|_| also.is_none()) {
             let lifetimes =
                 if probe.role.is_some() { PROBE_LIFETIMES } else { EMPTY_PROBE_LIFETIMES };
             if at.elapsed() < self.settings.token_lifetime * lifetimes
-                && self.still_refuses(secret, &probe).await?
+                && self.still_holds(secret, &probe).await
             {
-                return Ok(probe);
+                return Ok((probe, false));
             }
         }
         let mut probe = self.probe_hub(secret, owner, also).await?;
@@ -329,7 +321,7 @@ impl TokenRights {
             self.operator_token.note_hidden(hidden).await?;
         }
         self.tokens_probed.insert(key, (probe.clone(), Instant::now()));
-        Ok(probe)
+        Ok((probe, true))
     }
 
     pub(super) async fn probe_hub(
@@ -343,15 +335,25 @@ impl TokenRights {
         Ok(probe)
     }
 
-    /// A refusal may have been false, so an earlier probe is reused only while the hub repeats the
-    /// strongest refusal in it.
-    async fn still_refuses(&self, secret: &str, probe: &Probe) -> Result<bool> {
-        let (name, refused) = match probe.tried.iter().min_by_key(|(_, access)| *access) {
-            Some((name, None)) => (name, Access::Read),
-            Some((name, Some(Access::Read))) => (name, Access::Write),
-            Some((_, Some(Access::Write))) | None => return Ok(true),
+    /// A role may have changed and a refusal may have been false. So an earlier probe is reused only while the
+    /// hub repeats the most that it allowed, and the least that it refused.
+    async fn still_holds(&self, secret: &str, probe: &Probe) -> bool {
+        let allowed = probe.tried.iter().filter_map(|(name, access)| Some((name, (*access)?)));
+        let refused = probe.tried.iter().filter_map(|(name, access)| match access {
+            None => Some((name, Access::Read)),
+            Some(Access::Read) => Some((name, Access::Write)),
+            Some(Access::Write) => None,
+        });
+        let user = &Credential::User(secret.to_owned());
+        let repeats = |question: Option<(&RepositoryName, Access)>, answer| {
+            let question = question.map(|(name, access)| (name.clone(), access));
+            async move {
+                let Some((name, access)) = question else { return true };
+                self.legacy.allows(user, &name, access).await.is_ok_and(|it| it == answer)
+            }
         };
-        Ok(!self.legacy.allows(&Credential::User(secret.to_owned()), name, refused).await?)
+        let (allowed, refused) = (allowed.max_by_key(|it| it.1), refused.min_by_key(|it| it.1));
+        join(repeats(allowed, true), repeats(refused, false)).await == (true, true)
     }
 
     /// Whether the hub now allows a token, in each of these repositories, all that `vouched` does.
@@ -483,6 +485,7 @@ fn judge(identity: &Identity, tried: &BTreeMap<&str, Option<Role>>) -> ReportedR
             unexplained.filter_map(|(name, _)| access_of(&tried[&**name])).max()
         }))),
         is_limited,
+        expires: identity.expires,
         ..ReportedRights::default()
     }
 }

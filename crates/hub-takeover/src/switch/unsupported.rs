@@ -20,7 +20,7 @@ pub(crate) fn unsupported(
 ) -> Vec<Obstacle> {
     let unservable = refs.iter().map(|(name, _)| name).filter(|name| !name.is_servable());
     let unservable = unservable_refs(&Vec::from_iter(unservable.cloned()));
-    let gate = (theirs.gated && !theirs.private).then(|| {
+    let gate = theirs.gated.then(|| {
         Obstacle::new(Reason::Gated, "only approved users may read it, and Tessera has no gates")
     });
     let of_refs = [

@@ -66,7 +66,10 @@ impl Verifier {
             (self.lookups.legacy_refs(name).await?, self.importer.legacy_objects(name).await?);
         self.doubt_empty_lists(&ours, refs.is_empty(), objects.is_empty(), verdict).await?;
         let mut obstacles = unsupported(&theirs, &refs, &self.legacy.other_refs(name).await?);
-        if theirs.gated && (ours.private || self.progress.switched_as_private(&ours).await?) {
+        // The gate of a private one is named until it is waived, since its owner may mean to publish behind it.
+        let is_open_behind_gate = theirs.gated && !theirs.private;
+        if is_open_behind_gate && (ours.private || self.progress.switched_as_private(&ours).await?)
+        {
             obstacles.retain(|obstacle| obstacle.reason != Reason::Gated);
         }
         let occasion = (!verdict.is_unswitched).then_some(Occasion::Late);
@@ -79,7 +82,7 @@ impl Verifier {
             obstacles.extend(MissingFiles::of(&self.importer, ours.id).doubts(name).await?);
         }
         let mut judged = self.waivers.apply(&name.to_string(), obstacles).await?;
-        if !verdict.is_unswitched {
+        if !verdict.is_unswitched && is_open_behind_gate {
             // A waiver allows a gated repository to become private, and not to stay public.
             judged.standing.extend(judged.waived.extract_if(.., |it| it.reason == Reason::Gated));
         }

@@ -68,7 +68,6 @@ use crate::report::backlog::Backlog;
 use crate::report::metrics::Metrics;
 use crate::rights::TokenRights;
 use crate::rights::stored_tokens::StoredTokens;
-use crate::rights::suspect_refusals::Refusals;
 use crate::rights::unsupported_scopes::Exceptions;
 use crate::switch::progress::ProgressRecords;
 use crate::switch::requested_commits::RequestedCommits;
@@ -93,7 +92,6 @@ pub(crate) struct Verifier {
     pub(crate) accounts: Accounts,
     pub(crate) legacy: Arc<dyn LegacyHub>,
     pub(crate) neighbours: Arc<Neighbours>,
-    pub(crate) refusals: Arc<Refusals>,
     pub(crate) sightings: SeenRepositories,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) orders: Arc<Orders>,

@@ -7,7 +7,7 @@ use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::{Access, Origin, Token, TokenId};
-use tessera_legacy::{Error as LegacyError, TokenHolders, members_without};
+use tessera_legacy::{TokenHolders, members_without};
 use tessera_migration::record_limits::first_lines;
 use tessera_runtime::{fault, patiently};
 
@@ -19,7 +19,6 @@ use crate::{Error, Obstacle, Reason, Result};
 
 /// What a finding about them is filed under.
 const THE_TOKENS: &str = "the tokens of the legacy hub";
-const MADE_UP_TOKEN: &str = "hf_tessera_made_this_up";
 /// A large cluster tries one token at a time for each of its workers, up to this many.
 const MOST_AT_ONCE: usize = 64;
 const TOKENS_NAMED: usize = 1000;
@@ -138,7 +137,7 @@ impl Verifier {
         }
         let ask = || async {
             match self.rights.ask_about(secret, None).await {
-                Err(Error::Legacy(_)) if self.tells_no_tokens_apart().await? => Ok(()),
+                Err(Error::Legacy(_)) if self.rights.tells_no_tokens_apart().await? => Ok(()),
                 Err(error) => Err(error),
                 Ok(_) => self.rights.try_where_untried(id, secret).await,
             }
@@ -148,15 +147,6 @@ impl Verifier {
             Error::Legacy(_) => Error::TokenUnconfirmed(id),
             error => error,
         })
-    }
-
-    /// Whether the hub is up, and yet its `whoami` does not even refuse a token that nobody has. To
-    /// wait for its word on a real one would then be to wait for ever. An outage of that route is no such case.
-    async fn tells_no_tokens_apart(&self) -> Result<bool> {
-        let answer = self.legacy.whoami(MADE_UP_TOKEN).await;
-        Ok(matches!(answer, Err(LegacyError::Unintelligible | LegacyError::Refused(_)))
-            && !self.refusals.forgets_operator().await?
-            && !self.availability.is_silent(CONFIRMATION_TIMEOUT).await)
     }
 }
 

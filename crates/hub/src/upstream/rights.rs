@@ -37,6 +37,15 @@ pub trait Rights: Send + Sync {
         access: Access,
     ) -> Result<Option<bool>>;
 
+    /// Whether the upstream now refuses a right that a token was found to have in a switched repository. If so,
+    /// the token's record has been corrected.
+    async fn recheck_right(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<bool>;
+
     /// Whether the upstream gives one of its tokens this access to a repository that has not switched.
     async fn permit(
         &self,

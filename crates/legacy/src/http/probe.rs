@@ -71,8 +71,11 @@ impl HttpHub {
         Ok(match self.refusal(user, name, Access::Read).await? {
             None => {
                 // A hub may answer 401 or 404 to a token that only reads, but so may one that is failing.
-                let only_reads =
-                    to_write.status == 403 || self.keeps_out(user, name, Access::Write).await?;
+                let only_reads = match to_write.status {
+                    // An archived repository takes nobody's uploads.
+                    403 => self.ask_leave(&Credential::Operator, name, Access::Write).await?,
+                    _ => self.keeps_out(user, name, Access::Write).await?,
+                };
                 only_reads.then_some(Role::Everywhere(Access::Read))
             }
             Some(to_read) => {

@@ -34,7 +34,8 @@ struct Membership {
 }
 
 impl From<Whoami> for model::Identity {
-    /// A role that we do not know is taken to be limited, and never to be a writer's.
+    /// A role that we do not know is taken to be limited, and never to be a writer's. So is a token whose
+    /// end we cannot read.
     fn from(Whoami { name, id, orgs, auth }: Whoami) -> Self {
         let role = |role: String| match &*role {
             "read" => Role::Everywhere(Access::Read),
@@ -42,6 +43,8 @@ impl From<Whoami> for model::Identity {
             _ => Role::Limited,
         };
         let token = &auth["accessToken"];
+        let end = [&auth["expiresAt"], &token["expiresAt"]].into_iter().find(|it| !it.is_null());
+        let expires = end.map(|it| date(it.as_str().map(str::to_owned))).filter(|it| it.0 > 0);
         let accounts = orgs.iter().map(|it| (&it.name, &it.id)).chain([(&name, &id)]);
         let ids = accounts.filter_map(|(name, id)| match id {
             Value::String(id) if !id.is_empty() => Some((name.clone(), id.clone())),
@@ -53,7 +56,9 @@ impl From<Whoami> for model::Identity {
             user: name,
             organisations: orgs.into_iter().map(|it| (it.name, it.role_in_org.map(role))).collect(),
             reads_only: token["role"] == "read",
+            expires,
             is_limited: !token["fineGrained"].is_null()
+                || end.is_some() && expires.is_none()
                 || !matches!(token["role"].as_str(), None | Some("read" | "write" | "admin")),
         }
     }

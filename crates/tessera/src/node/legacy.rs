@@ -47,6 +47,8 @@ impl Legacy {
             seal_patience: settings.seal_patience,
             tolerated_latency: settings.legacy_tolerated_latency,
             token_lifetime: settings.legacy_token_lifetime,
+            token_grace: (settings.legacy_token_grace)
+                .unwrap_or(settings.legacy_token_lifetime.saturating_mul(10)),
             stores_pulls_early: settings.legacy_store_pulls,
             ..tessera_hub_takeover::Settings::default()
         };

@@ -52,6 +52,11 @@ pub(crate) struct Migration {
     #[arg(long, env = "TESSERA_LEGACY_TOKEN_LIFETIME", value_name = "TIME", default_value = "30s")]
     #[arg(value_parser = parse_duration)]
     pub(crate) legacy_token_lifetime: Duration,
+    /// How long users' legacy tokens go on working while the legacy hub does not answer, until
+    /// `migrate verify` has passed [default: ten token lifetimes]
+    #[arg(long, env = "TESSERA_LEGACY_TOKEN_GRACE", value_name = "TIME")]
+    #[arg(value_parser = parse_duration)]
+    pub(crate) legacy_token_grace: Option<Duration>,
     /// How much one account may have this gateway copy to the legacy hub each day, besides 32 times
     /// what it sends. Files that arrive as chunks must be copied there whole until they switch
     #[arg(

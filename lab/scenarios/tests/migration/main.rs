@@ -48,6 +48,7 @@ mod old_urls;
 mod one_lie;
 mod operating;
 mod other_refs;
+mod overruled;
 mod oversized;
 mod pages;
 mod passed_rights;

@@ -392,7 +392,6 @@ async fn the_legacy_operators_token_does_not_operate_tessera() -> Result<()> {
 
 #[tokio::test]
 async fn an_owner_whom_the_hub_refused_by_mistake_gets_her_rights_back() -> Result<()> {
-    // The hub has never admitted this token, so its mistake contradicts nothing and is believed.
     let setup = Setup { legacy: &["--user=ada:hf_new"], nodes: SHORT_MEMORY, ..Setup::default() };
     let (world, liar) = World::with_liar(setup).await?;
     secret(&world, "ada/one").await?;
@@ -433,31 +432,23 @@ async fn a_token_that_only_reads_gets_its_rights_back_too() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_hub_that_starts_to_refuse_a_user_does_not_close_her_switched_repositories() -> Result<()>
-{
-    let lies = [
-        // It refuses her in her own repositories, although it still knows her token.
-        Lie::demoted("hf_second", BOB).only(|_, path| path.ends_with("/objects/batch")),
-        // It knows nobody's token, not even the operator's.
-        Lie::refuse(|_, path| path == "/api/whoami-v2", 401, ""),
-    ];
-    for lie in lies {
-        let legacy = &["--user=ada:hf_second"];
-        let setup = Setup { legacy, nodes: SHORT_MEMORY, ..Setup::default() };
-        let (world, liar) = World::with_liar(setup).await?;
-        secret(&world, "ada/one").await?;
-        let one = through(&world, "hf_second", "ada/one");
-        ensure_readable(&one).await?;
-        world.switch_all().await?;
+async fn a_hub_that_forgets_every_token_closes_no_switched_repository_within_the_grace()
+-> Result<()> {
+    let nodes = &[SHORT_MEMORY[0], "--legacy-token-grace=1h"];
+    let setup = Setup { legacy: &["--user=ada:hf_second"], nodes, ..Setup::default() };
+    let (world, liar) = World::with_liar(setup).await?;
+    secret(&world, "ada/one").await?;
+    let one = through(&world, "hf_second", "ada/one");
+    ensure_readable(&one).await?;
+    world.switch_all().await?;
 
-        let lying = liar.tell(lie);
-        // Trying a token takes fewer requests than this, so the gateway has acted on the lie.
-        eventually("the hub has been asked again and again", async || {
-            ensure_readable(&one).await?;
-            Ok(lying.times() > 32)
-        })
-        .await?;
-        one.push(Protocol::Xet, "main", WEIGHTS, weights(1)).await?;
-    }
+    let lying = liar.tell(Lie::refuse(|_, path| path == "/api/whoami-v2", 401, ""));
+    // Trying a token takes fewer requests than this, so the gateway has acted on the lie.
+    eventually("the hub has been asked again and again", async || {
+        ensure_readable(&one).await?;
+        Ok(lying.times() > 32)
+    })
+    .await?;
+    one.push(Protocol::Xet, "main", WEIGHTS, weights(1)).await?;
     Ok(())
 }

@@ -86,7 +86,14 @@ impl Link {
 
 fn identity_of(user: &str) -> Identity {
     let (organisations, ids) = Default::default();
-    Identity { user: user.to_owned(), organisations, reads_only: false, is_limited: false, ids }
+    Identity {
+        user: user.to_owned(),
+        organisations,
+        reads_only: false,
+        is_limited: false,
+        expires: None,
+        ids,
+    }
 }
 
 #[tessera_runtime::boxed]

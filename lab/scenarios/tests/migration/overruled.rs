@@ -1,0 +1,152 @@
+//! While the legacy hub is on, its answer for a token and a repository overrules what Tessera has recorded.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lab_cluster::Lie;
+use lab_driver::Client;
+use lab_scenarios::eventually;
+use reqwest::Method;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::grants::show;
+use crate::rights::{SHORT_MEMORY, ensure_closed, ensure_readable, is_refused, secret, through};
+use crate::trials::limit_cat;
+use crate::withdrawn::{CAT, is_whoami, with_cat};
+use crate::world::{BOB, Setup, World, status, write_note};
+
+const LIFETIME: Duration = Duration::from_secs(2);
+const TWO_SECONDS: &[&str] = &["--legacy-token-lifetime=2s"];
+
+/// Lets the hub's earlier answers lapse, and then has the token's record renewed by a request about no repository.
+async fn renew_after_a_lifetime(world: &World, token: &str) -> Result<()> {
+    sleep(LIFETIME).await;
+    Ok(Client::new(&world.gateway.url).token(token).get("/api/whoami-v2").await.map(drop)?)
+}
+
+#[tokio::test]
+async fn a_member_whom_the_hub_lowers_stops_writing_within_a_lifetime() -> Result<()> {
+    let (mut world, _liar) = with_cat(TWO_SECONDS).await?;
+    let (old, new) = (through(&world, CAT, "lab/one"), through(&world, CAT, "lab/new"));
+    new.create(true).await?;
+    write_note(&old, "as a writer").await?;
+    world.legacy.process.launch.arguments.push("--reading-members=cat:lab".into());
+    world.legacy.process.restart().await?;
+    renew_after_a_lifetime(&world, CAT).await?;
+    for model in [&old, &new] {
+        ensure!(is_refused(write_note(model, "as a reader").await), "Cat may write");
+    }
+    ensure_readable(&old).await
+}
+
+#[tokio::test]
+async fn a_fresh_record_hides_no_refusal_in_a_repository_outside_its_sample() -> Result<()> {
+    let legacy =
+        &["--user=cat:hf_cat:lab", "--user=dan:hf_reader:lab", "--reading-members=dan:lab"];
+    let (world, liar) = World::with_liar(Setup { legacy, nodes: TWO_SECONDS, bug: None }).await?;
+    for id in ["lab/a", "lab/b", "lab/c"] {
+        secret(&world, id).await?;
+    }
+    show(&world, CAT).await?;
+    world.switch_all().await?;
+    let model = through(&world, CAT, "lab/c");
+    write_note(&model, "before").await?;
+    let _limit = limit_cat(&liar);
+    renew_after_a_lifetime(&world, CAT).await?;
+    ensure!(is_refused(write_note(&model, "after").await), "Cat may write");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_token_that_is_refused_in_all_its_users_repositories_is_out_until_that_ends() -> Result<()>
+{
+    let setup = Setup { legacy: &["--user=ada:hf_second"], nodes: TWO_SECONDS, bug: None };
+    let (world, liar) = World::with_liar(setup).await?;
+    secret(&world, "ada/one").await?;
+    let one = through(&world, "hf_second", "ada/one");
+    show(&world, "hf_second").await?;
+    world.switch_all().await?;
+    ensure_readable(&one).await?;
+
+    let suspended =
+        liar.tell(Lie::demoted("hf_second", BOB).only(|method, path| !is_whoami(method, path)));
+    sleep(LIFETIME).await;
+    ensure_closed(&one).await?;
+    suspended.end();
+    eventually("it writes again", async || Ok(write_note(&one, "back").await.is_ok())).await
+}
+
+#[tokio::test]
+async fn a_repository_that_takes_nobodys_uploads_limits_no_token() -> Result<()> {
+    let setup = Setup { legacy: &["--user=cat:hf_cat"], ..Setup::default() };
+    let (world, liar) = World::with_liar(setup).await?;
+    Client::new(&world.legacy.url).token(CAT).model("cat/archived").create(true).await?;
+    let archive = |answer: &mut serde_json::Value| {
+        if answer["objects"][0]["actions"]["upload"].is_object() {
+            answer["objects"][0]["actions"].take();
+            answer["objects"][0]["error"] = json!({ "code": 403, "message": "It is archived" });
+        }
+    };
+    let is_its_batch = |_: &Method, path: &str| path.starts_with("/cat/archived.git/");
+    let archived = liar.tell(Lie::edit(is_its_batch, archive));
+    through(&world, CAT, "cat/new").create(true).await?;
+    ensure!(archived.times() > 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_token_keeps_the_end_that_the_hub_states() -> Result<()> {
+    let setup = Setup { legacy: &["--user=cat:hf_cat:lab"], ..Setup::default() };
+    let (mut world, liar) = World::with_liar(setup).await?;
+    secret(&world, "lab/one").await?;
+    let ending = |date: &'static str| {
+        liar.tell(Lie::edit(is_whoami, move |it| {
+            if it["name"] == "cat" {
+                it["auth"] = json!({ "expiresAt": date });
+            }
+        }))
+    };
+    let later = ending("2100-01-01T00:00:00.000Z");
+    show(&world, CAT).await?;
+    world.switch_all().await?;
+    ensure_readable(&through(&world, CAT, "lab/one")).await?;
+    later.end();
+
+    let _past = ending("2020-01-01T00:00:00.000Z");
+    world.turn_off().await?;
+    world.gateway.process.restart().await?;
+    ensure_closed(&through(&world, CAT, "lab/one")).await?;
+    ensure_readable(&world.model("lab/one")).await
+}
+
+#[tokio::test]
+async fn tokens_outlast_a_silent_hub_only_for_the_grace() -> Result<()> {
+    let (mut world, liar) = with_cat(SHORT_MEMORY).await?;
+    world.old_model("lab/open").await?;
+    world.switch_all().await?;
+    let model = through(&world, CAT, "lab/one");
+    let outage = liar.tell(Lie::refuse(|_, _| true, 502, ""));
+    eventually("it is told to wait", async || Ok(status(model.refs().await) == 503)).await?;
+    ensure_readable(&through(&world, CAT, "lab/open")).await.context("a public read")?;
+    outage.end();
+    eventually("it works again", async || Ok(model.refs().await.is_ok())).await?;
+
+    let _outage = liar.tell(Lie::refuse(|_, _| true, 502, ""));
+    world.gateway.process.launch.arguments.push("--legacy-token-grace=1h".into());
+    world.gateway.process.restart().await?;
+    ensure_readable(&model).await
+}
+
+#[tokio::test]
+async fn the_gate_of_a_private_repository_is_named_until_it_is_waived() -> Result<()> {
+    let mut world =
+        World::with(Setup { legacy: &["--gated=ada/release"], ..Setup::default() }).await?;
+    secret(&world, "ada/release").await?;
+    world.migrate(&["start"]).await?;
+    world.blocked_by("gated").await?;
+    world.migrate(&["waive", "models/ada/release", "gated"]).await?;
+    world.switch_all().await?;
+    world.turn_off().await?;
+    ensure_readable(&world.model("ada/release")).await
+}
