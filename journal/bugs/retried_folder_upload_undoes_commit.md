@@ -24,9 +24,9 @@ To depend on the head would let one busy S3 writer starve it. If a later step is
 
 **What remains.** The comparison misses a first try that is over 200 commits back. `parent_commit` is safe from that.
 
-**Test.** `a_retried_upload_never_undoes_a_later_commit`, `nor_does_it_if_its_process_has_begun_another_upload` and `a_repeat_on_purpose_is_told_to_name_a_parent_or_another_title` in
+**Test.** `a_retried_upload_never_undoes_a_later_commit`, `nor_does_it_if_its_process_has_begun_another_upload` and `a_repeat_that_has_lost_its_cookies_is_told_to_name_a_parent_or_another_title` in
 `lab/scenarios/tests/clients/repeats.rs`. `lab/scenarios/tests/migration/second_tries.rs` has the late first try, and `a_first_try_that_lands_late_undoes_no_later_write` has it in a bucket.
 
-**Cost.** Whoever uploads A, B and A again under one title within 15 minutes is refused, and told to give another title or a parent. Preupload no longer reads the branch's head.
+**Cost.** Whoever uploads A, B and A again under one title within 15 minutes is refused, and told to give another title or a parent, [unless its preupload excuses it](repeat_on_purpose_is_refused.md). Preupload no longer reads the branch's head.
 Each commit reads the log of the last 15 minutes, and one path in each commit there that has its title. Before the switch, those are requests to the legacy hub, and while its log fails,
 such a commit gets a 503 after two minutes. The cookie used to spare that. Not measured.

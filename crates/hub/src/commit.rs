@@ -23,6 +23,7 @@ use tokio::time::Instant;
 
 use crate::concurrent_delete::leaves_doubt;
 use crate::key_commit::KeyCommit;
+use crate::prepared::{Prepared, Shape};
 use crate::{Error, Hub, MAX_INLINE_BYTES, Result, hold};
 
 const MAX_OPERATIONS: usize = 100_000;
@@ -75,6 +76,10 @@ pub struct Draft {
     pub audit: Option<(AuditLog, String)>,
     /// Whether its client sends a commit again, unasked, if it gets no reply.
     pub is_from_retrying_client: bool,
+    /// The last preupload that its client shows, which may be another commit's.
+    pub prepared: Option<Prepared>,
+    /// What its own would have announced.
+    pub(crate) shape: Shape,
     /// When it was admitted, and where its branch stood then if the repository had switched.
     pub(crate) opened: (Instant, Option<Snapshot>),
     /// A head at and before which there is no earlier try.
@@ -185,6 +190,8 @@ impl Hub {
             audit: None,
             opened,
             is_from_retrying_client: false,
+            prepared: None,
+            shape: Shape::default(),
             new_up_to: None.into(),
             unstored: BTreeMap::new(),
             unstored_bytes: 0,
@@ -202,11 +209,13 @@ impl Hub {
                 if File::pointed_to_by(&content).is_some() {
                     draft.pointer_text = Some(path.clone());
                 }
+                draft.shape.add(&path, content.len() as u64, &content);
                 Change::Put(path, self.keep_inline(draft, content).await?)
             }
             Operation::Lfs(path, sha256, size) => {
                 check_path(&path)?;
                 draft.copies.extend(size.is_none().then_some(draft.proposal.changes.len()));
+                draft.shape.add(&path, size.unwrap_or(0), &[]);
                 Change::Put(path, File::lfs(sha256, size.unwrap_or(0)))
             }
             Operation::DeleteFile(_) | Operation::DeleteFolder(_)

@@ -1,8 +1,8 @@
 //! Finds out whether a commit has been made already.
 //!
 //! A commit carries no id, and a client that has lost the reply sends it again. If someone has
-//! changed those files in between, the second try would put the older ones back. Nothing in a request
-//! tells that from a repeat on purpose, so both are refused, unless they name a parent.
+//! changed those files in between, the second try would put the older ones back. So it is refused, and
+//! with it a repeat on purpose that names no parent and cannot show that it was prepared anew (`prepared.rs`).
 //!
 //! Invariant (fresh): a commit that may be a second try lands only on a head that it has been compared with.
 
@@ -22,7 +22,7 @@ pub(crate) const PATHS_AT_ONCE: usize = 256;
 /// A commit is compared with so many heads, if the legacy hub confirms none of them.
 const COMPARISONS: usize = 3;
 /// An earlier try is sought among so many of a branch's newest commits.
-const SEARCHED_COMMITS: usize = 200;
+pub(crate) const SEARCHED_COMMITS: usize = 200;
 /// The legacy hub's log is read this far, and further if it ends with a recent commit.
 const LOG_LENGTHS: [usize; 2] = [40, SEARCHED_COMMITS];
 const TRIES_AT_ONCE: usize = 8;
@@ -168,7 +168,8 @@ impl Hub {
                 let is_one = (missing.len() == 1
                     || self.missing_at(draft, candidate, &missing[..1]).await?.is_empty())
                     && self.missing_at(draft, candidate, missing).await?.is_empty()
-                    && (deletions.is_empty() || self.has_none(draft, before, deletions).await?);
+                    && (deletions.is_empty() || self.has_none(draft, before, deletions).await?)
+                    && !self.was_prepared_after(draft, candidate, missing).await?;
                 Result::<_>::Ok(is_one.then_some(candidate))
             };
             for tries in self.possible_tries(draft, head).await?.chunks(TRIES_AT_ONCE) {
@@ -253,12 +254,20 @@ impl Hub {
             date.age() < LONGEST_RETRY && is_titled(title, &proposal.title)
         };
         if repository.authority.is_switched() {
-            let place = (repository.id, head);
-            let read =
-                || self.catalog.recent_commits(place, LONGEST_RETRY, new_up_to, SEARCHED_COMMITS);
-            if let Some(log) = hold(read).await? {
-                let earlier = log.iter().skip(1).filter(|it| may_be_one(&it.title, it.date));
-                return Ok(earlier.map(|it| (it.id, it.parent)).collect());
+            let from = |head| {
+                let place = (repository.id, head);
+                hold(move || {
+                    self.catalog.recent_commits(place, LONGEST_RETRY, new_up_to, SEARCHED_COMMITS)
+                })
+            };
+            let forced = hold(|| self.catalog.last_forced(repository.id, &proposal.branch));
+            if let (Some(mut log), forced) = futures::try_join!(from(head), forced)? {
+                // That push may have taken the first try from the branch.
+                if let Some((left, _)) = forced.filter(|(_, at)| at.age() < LONGEST_RETRY) {
+                    log.extend(from(left).await?.into_iter().flatten());
+                }
+                log.retain(|it| it.id != head && may_be_one(&it.title, it.date));
+                return Ok(log.iter().map(|it| (it.id, it.parent)).collect());
             }
         }
         for length in LOG_LENGTHS {
@@ -295,7 +304,7 @@ impl Hub {
     }
 
     /// Those of `outcomes` that `commit` does not have. A damaged or purged file does not count.
-    async fn missing_at<'a>(
+    pub(crate) async fn missing_at<'a>(
         &self,
         Draft { caller, repository, .. }: &Draft,
         commit: CommitId,

@@ -102,6 +102,8 @@ pub struct Placement {
     pub may_be_stale: bool,
     /// Whether the repository seems to have no commit. A replica that lags can say that too.
     pub is_unborn: bool,
+    /// Where its branch stands, if that is in the catalog.
+    pub head: Option<tessera_catalog::CommitId>,
 }
 
 /// The answer to a batch of uploads.
@@ -168,12 +170,13 @@ impl Hub {
             .open_at(caller, (name, revision), Access::Write, there)
             .await?
         {
-            Side::There((repository, current)) => Ok((repository, current, true)),
+            Side::There((repository, current)) => Ok((repository, current, None, true)),
             Side::Here((repository, snapshot)) => Ok::<_, Error>((
                 repository.id,
                 join(self.current_files(&repository, &snapshot, files), read_ahead(repository.id))
                     .await
                     .0?,
+                (!snapshot.head.tree.is_of_keys()).then_some(snapshot.head.commit),
                 false,
             )),
         };
@@ -183,17 +186,22 @@ impl Hub {
             found = read_anew(|| read_at(revision)).await;
         }
         let is_unborn = found.as_ref().is_err_and(|error| error.is_unborn(revision));
-        let (repository, current, may_be_stale) = match found {
+        let (repository, current, head, may_be_stale) = match found {
             Err(_) if is_unborn => {
                 self.require_no_commit(caller, name, revision).await?;
-                (self.open(caller, name, Access::Write).await?.id, vec![None; files.len()], false)
+                (
+                    self.open(caller, name, Access::Write).await?.id,
+                    vec![None; files.len()],
+                    None,
+                    false,
+                )
             }
             found => found?,
         };
         let (mut placements, mut expected) = (Vec::new(), Vec::new());
         for (file, current) in files.iter().zip(current) {
             let placement =
-                Placement { lfs: file.suits_lfs(current), current, may_be_stale, is_unborn };
+                Placement { lfs: file.suits_lfs(current), current, may_be_stale, is_unborn, head };
             expected.extend(
                 placement.lfs.then(|| (file.size, placement.current.and_then(|info| info.lfs))),
             );

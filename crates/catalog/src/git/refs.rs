@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tessera_metadata::{FormatLevel, MAX_BYTES, MAX_OPERATIONS, Record, Transaction, Version};
-use tessera_runtime::{charge, fault};
+use tessera_chunking::Sha256;
+use tessera_metadata::{FormatLevel, Key, MAX_BYTES, MAX_OPERATIONS, Record, Transaction, Version};
+use tessera_runtime::{Timestamp, charge, fault};
 use tessera_store::{CommitPriority, Prunes, RepositoryId, Retired};
 
 use crate::dropped::MayHaveDropped;
@@ -44,6 +45,21 @@ pub(crate) struct Rewritten;
 
 impl Record for Rewritten {
     const TABLE: &'static str = tessera_metadata::table!("git-rewritten", WithRepository(Rebuilt));
+}
+
+/// The head that the last forced push has taken from the branch whose hash is in its key, and when.
+#[derive(Serialize, Deserialize)]
+struct Forced(CommitId, Timestamp);
+
+impl Record for Forced {
+    const TABLE: &'static str = tessera_metadata::table!("git-forced", WithRepository(Moved));
+    const REPEATABLE: bool = true;
+}
+
+impl Forced {
+    fn key(repository: RepositoryId, branch: &str) -> Key<Self> {
+        repository.key().with(Sha256::of(branch.as_bytes()))
+    }
 }
 
 /// A ref, as git is shown it.
@@ -205,6 +221,16 @@ impl Catalog {
         Ok(self.metadata.get(&repository.key::<Rewritten>()).await?.is_some())
     }
 
+    /// The head that the last forced push has taken from a branch, and when.
+    pub async fn last_forced(
+        &self,
+        repository: RepositoryId,
+        branch: &str,
+    ) -> Result<Option<(CommitId, Timestamp)>> {
+        let found = self.metadata.get(&Forced::key(repository, branch)).await?;
+        Ok(found.map(|it| (it.value.0, it.value.1)))
+    }
+
     /// Whether a squash has ever dropped commits of the repository.
     pub async fn was_squashed(&self, repository: RepositoryId) -> Result<bool> {
         Ok(self.metadata.get(&repository.key::<MayHaveDropped>()).await?.is_some())
@@ -294,6 +320,12 @@ impl Catalog {
                 }
                 transaction.require(&it.name.key(id), seen.map(|seen| seen.version));
                 it.put(&mut transaction, id);
+                if let Some(from) = it.from.as_ref().filter(|_| it.is_forced)
+                    && self.metadata.has_format(FormatLevel::SIX).await?
+                {
+                    let forced = Forced(from.head.commit, Timestamp::now());
+                    transaction.put(&Forced::key(id, it.name.short()), &forced);
+                }
                 if let Some(to) = it.to {
                     self.add_guide(&mut transaction, repository, &it.name, to).await?;
                 }

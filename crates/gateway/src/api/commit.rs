@@ -4,6 +4,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
+use axum::response::IntoResponse;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
@@ -12,13 +13,15 @@ use serde_json::{Value, json};
 use tessera_catalog::CommitId;
 use tessera_chunking::Sha256;
 use tessera_http::{Incoming, try_charge};
-use tessera_hub::{Access, Announced, Caller, Draft, Effect, Error as HubError, hold};
+use tessera_hub::{Access, Announced, Caller, Draft, Effect, Error as HubError, Prepared, hold};
 
 use super::detached_commit::finish_commit;
 use super::ndjson::{Line, Lines};
 use crate::audit::Audit;
 use crate::body::JsonBody;
 use crate::compat::client::is_our_client;
+use crate::compat::cookies::set_cookies;
+use crate::compat::preuploads;
 use crate::compat::releases::Quirk;
 use crate::compat::web_urls::WebUrls;
 use crate::error::{Error, Result};
@@ -52,7 +55,7 @@ pub(super) async fn preupload(
     query: Query,
     headers: HeaderMap,
     JsonBody(request): JsonBody<Preupload>,
-) -> Result<Json<Value>> {
+) -> Result<impl IntoResponse> {
     let Target { name, revision, .. } = &target;
     refuse_pull_requests(&query)?;
     let announce = |AnnouncedJson { path, size, sample }| Announced {
@@ -65,6 +68,7 @@ pub(super) async fn preupload(
     let (hub, rules) = (&gateway.hub, request.git_ignore.map(Bytes::from));
     let place = || hub.preupload_unless_ignored(&caller, (name, revision), &files, rules.clone());
     let placements = hold(place).await?;
+    let cookie = preuploads::cookie(&headers, &target, Prepared::of(&files, &placements));
     // Such a client then sends every file, and `commit` sees to it that no empty commit is made.
     let drops = Quirk::DropsUnchangedFiles.applies(&headers);
     let skips = Quirk::SkipsUnchangedCommits.applies(&headers);
@@ -85,7 +89,7 @@ pub(super) async fn preupload(
         }
         answer
     });
-    Ok(Json(json!({ "files": answers.collect::<Vec<_>>() })))
+    Ok((set_cookies(cookie), Json(json!({ "files": answers.collect::<Vec<_>>() }))))
 }
 
 pub(super) async fn commit(
@@ -108,6 +112,7 @@ pub(super) async fn commit(
         draft.proposal.id = CommitId(*hash.0.first_chunk().expect("a hash is longer"));
     }
     draft.is_from_retrying_client = Quirk::RetriesCommits.applies(&headers);
+    draft.prepared = preuploads::last(&headers, &target);
     let effect =
         match Quirk::SkipsUnchangedCommits.applies(&headers) || query.is_set("unless_unchanged") {
             true => Box::pin(hub.effect_of(&mut draft)).await?,

@@ -9,6 +9,7 @@
 //! | `head_memo.rs` | records what a HEAD named, for a GET that has lost its cookies |
 //! | `open_files.rs` | refuses a read by `HfFileSystem` that would go on in another version |
 //! | `listed_folders.rs` | finds the size that a listing has shown for such a file |
+//! | `preuploads.rs` | lets a commit show that it was prepared anew, and so is no second try |
 //! | `cookies.rs`, `cookie_slot.rs` | read and write the cookies that those checks use |
 //! | `stale_cache.rs`, `late_answers.rs` | keep the library from using its cache when we are slow or fail |
 //! | `web_urls.rs` | writes a repository's address so that the library can parse it under a path prefix |
@@ -22,6 +23,7 @@ pub(crate) mod head_memo;
 mod late_answers;
 pub(crate) mod listed_folders;
 pub(crate) mod open_files;
+pub(crate) mod preuploads;
 pub(crate) mod releases;
 pub(crate) mod resume;
 pub(crate) mod stale_cache;

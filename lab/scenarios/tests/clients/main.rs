@@ -63,7 +63,7 @@ scenarios![
     repeats::a_retried_upload_never_undoes_a_later_commit,
     repeats::a_retried_upload_that_nobody_overtook_is_made_once,
     repeats::nor_does_it_if_its_process_has_begun_another_upload,
-    repeats::a_repeat_on_purpose_is_told_to_name_a_parent_or_another_title,
+    repeats::a_repeat_that_has_lost_its_cookies_is_told_to_name_a_parent_or_another_title,
     repeats::a_commit_with_one_new_file_is_no_repeat,
     repeats::a_first_deletion_is_not_taken_for_a_repeat,
     repeats::nor_is_the_upload_of_a_single_file,

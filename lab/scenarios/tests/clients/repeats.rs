@@ -199,11 +199,17 @@ assert [upload(2, let_it_be_imported).oid] == heads, 'it was made twice'
     run_with(&[XET_1_8], &on, &program, true).await
 }
 
-pub(crate) async fn a_repeat_on_purpose_is_told_to_name_a_parent_or_another_title(
+pub(crate) async fn a_repeat_that_has_lost_its_cookies_is_told_to_name_a_parent_or_another_title(
     on: &Deployment,
 ) -> Result<()> {
     const PROGRAM: &str = "\
 import itertools
+client = type(hub.utils.get_session())
+send = client.send
+def without_cookies(self, request, **options):
+    request.headers.pop('cookie', None)
+    return send(self, request, **options)
+client.send = without_cookies
 on, off, gone = lambda: Add('state.txt', b'on'), lambda: Add('state.txt', b'off'), lambda: Delete('state.txt')
 titles = (f'Save {number}' for number in itertools.count())
 retitled = lambda step: api.create_commit(id, [step], commit_message=next(titles))
@@ -222,6 +228,38 @@ for way_out in retitled, with_parent:
         assert state == (read('state.txt') if api.file_exists(id, 'state.txt') else None)
 ";
     run_in(&RETRYING, on, PROGRAM).await
+}
+
+#[tokio::test]
+async fn a_repeat_on_purpose_is_made() -> Result<()> {
+    const PROGRAM: &str = "\
+for state in b'on', b'no', b'on', b'no', b'on':
+    commit(Add('state.txt', state), Add('weights.bin', state * 2000))
+    assert (read('state.txt'), read('weights.bin')) == (state, state * 2000)
+for state in b'on', b'no', b'on':
+    folder = pathlib.Path(tempfile.mkdtemp(dir=pathlib.Path.home()))
+    (folder / 'model.bin').write_bytes(state * 3000)
+    (folder / 'config.json').write_bytes(state)
+    api.upload_folder(repo_id=id, folder_path=folder)
+    assert (read('config.json'), read('model.bin')) == (state, state * 3000)
+";
+    run_in(&RETRYING, &Deployment::embedded().await?, PROGRAM).await
+}
+
+/// The later uploads announce the same path and size, and the last has got no further than that.
+#[tokio::test]
+async fn a_retry_is_not_excused_by_the_preupload_of_another_checkpoint() -> Result<()> {
+    const PROGRAM: &str = "\
+def meanwhile():
+    commit(Add('00.bin', b'draft of 2'))
+    api.preupload_lfs_files(id, [Add('00.bin', b'draft of 3')])
+try:
+    upload(1, meanwhile, suffix='bin')
+except Exception as error:
+    assert 'made already' in str(error), error
+assert read('00.bin') == b'draft of 2', 'it was undone'
+";
+    run_in(&RETRYING, &Deployment::embedded().await?, &format!("{LOSSY_UPLOAD}{PROGRAM}")).await
 }
 
 pub(crate) async fn a_commit_with_one_new_file_is_no_repeat(on: &Deployment) -> Result<()> {

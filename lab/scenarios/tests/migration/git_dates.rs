@@ -37,7 +37,8 @@ async fn a_retry_undoes_no_push_that_bears_an_old_date_and_none_behind_a_squash(
     let change = "echo theirs > config; git commit -qam Theirs";
     let merge = "git checkout -qb side HEAD~; git commit -q --allow-empty -m Aside
         git checkout -q main; git merge -q --no-edit side";
-    for (script, squashes) in [("true", false), (merge, false), ("true", true)] {
+    let rewrite = "git reset -q --mixed HEAD~; git add config";
+    for (script, squashes) in [("true", false), (merge, false), ("true", true), (rewrite, false)] {
         let (_node, model, clone) = start().await?;
         let file = json!({ "path": "config", "encoding": "base64", "content": "bWluZQ==" });
         let send = || upload_folder(&model, json!({ "key": "file", "value": file }));
@@ -46,7 +47,7 @@ async fn a_retry_undoes_no_push_that_bears_an_old_date_and_none_behind_a_squash(
             model.client().post(&model.api("super-squash/main"), &json!({})).await?;
         }
         let update = "git fetch -q; git reset -q --hard origin/main";
-        clone.run(&format!("{LONG_AGO}; {update}; {script}; {change}; git push -q")).await?;
+        clone.run(&format!("{LONG_AGO}; {update}; {script}; {change}; git push -qf")).await?;
         ensure!(send().await? == 412, "after {script}");
         ensure_file(&model, "main", "config", b"theirs\n").await?;
     }
