@@ -10,4 +10,6 @@
 
 **Test:** `an_export_gives_no_private_repository_to_a_namesake_of_its_owner` in `lab/scenarios/tests/migration/export.rs`.
 
-**Limit:** the export does not notice that a name which both sides share has since changed hands on the hub.
+**The same by another route:** an owner closes their account on the hub, and a stranger registers the name. So the gateway also asks whether the hub still has one of a few repositories that the owner had there, under its old `_id`. `an_export_gives_nothing_private_to_a_name_that_its_owner_has_left` shows it. That costs one request to the hub each time that a private repository is looked at, which is twice in an export.
+
+**Limit:** that check needs a gateway with the hub, and an owner who has a repository from it.

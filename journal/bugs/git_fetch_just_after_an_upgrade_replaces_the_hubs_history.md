@@ -10,4 +10,6 @@
 
 **Test:** `an_earlier_levels_verdict_allows_no_twin_and_ends_while_the_hub_is_on` in `lab/scenarios/tests/migration/true_objects.rs`. `an_earlier_levels_verdict_stands_if_the_hub_is_off` has the honest case, and `an_earlier_releases_verdict_is_withdrawn_while_the_server_is_on` the bucket.
 
+**A first fix** did not repeat that request, so one 503 failed `verify`. `everything_survives_a_legacy_hub_with_short_pages_errors_and_restarts` showed it.
+
 **What remains:** twins that release 0.4 has made stay, since clones have them by now. [The design](../export-and-verdicts.md) has the options and the costs.

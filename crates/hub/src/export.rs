@@ -39,9 +39,13 @@ impl Hub {
             Some(records) => hold(|| records.was_started()).await?,
             None => false,
         };
-        let may_have_namesake = has_had_upstream
+        let mut may_have_namesake = has_had_upstream
             && origin_of(&repository) != Origin::Legacy
             && !hold(|| self.accounts.is_the_hubs(name.owner())).await?;
+        if let Some(upstream) = self.upstream().filter(|_| repository.private && !may_have_namesake)
+        {
+            may_have_namesake = hold(|| upstream.owner_may_have_left(&repository)).await?;
+        }
         let refs = hold(|| self.catalog.refs(repository.id)).await?.into_iter().map(|it| it.0);
         let refs = refs.filter(|it| !matches!(it, RefName::Other(_))).collect();
         Ok(Exportable::Switched { is_private: repository.private, may_have_namesake, refs })

@@ -77,7 +77,7 @@ impl Side {
         }
         Err(Error::NotExported(format!(
             "it is private, and {owner} on the other server may be somebody else than {owner} here. Export \
-             it with its owner's own token for that server, or under another owner. If both are one, say so \
+             it with its owner's own token for that server, or under another owner. If an account that was made here is that one, say so \
              with `--same-accounts` in `tessera token create` or `tessera org add`"
         )))
     }

@@ -156,6 +156,10 @@ impl Names for Forwarding {
         Ok(self.migration.rights.has_repositories_of(owner).await?)
     }
 
+    async fn owner_may_have_left(&self, repository: &Repository) -> Result<bool> {
+        Ok(self.migration.owner_may_have_left(repository).await?)
+    }
+
     async fn has_formers_of(&self, owner: &str) -> Result<bool> {
         Ok(self.migration.names.has_formers_of(owner).await?)
     }

@@ -2,6 +2,7 @@
 
 pub(crate) mod adopt;
 pub(crate) mod aliases;
+mod closed_accounts;
 pub(crate) mod first_pages;
 pub(crate) mod free_name;
 pub(crate) mod identity;

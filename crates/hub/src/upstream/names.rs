@@ -57,6 +57,9 @@ pub trait Names: Send + Sync {
     /// Whether it had one that was deleted or set aside before it switched.
     async fn has_formers_of(&self, owner: &str) -> Result<bool>;
 
+    /// Whether the repository's owner may have given up their name on the upstream.
+    async fn owner_may_have_left(&self, repository: &Repository) -> Result<bool>;
+
     /// Repositories of both sides. `None` if the catalog's own list is the one to give.
     async fn list(
         &self,

@@ -91,6 +91,10 @@ impl HttpHub {
     }
 
     pub(super) async fn has_git_route(&self, repository: &RepositoryName) -> Result<bool> {
+        transport::repeat(self.deadlines, || self.try_git_route(repository)).await
+    }
+
+    async fn try_git_route(&self, repository: &RepositoryName) -> Result<bool> {
         let request = self.clients.content.get(self.git_url(repository, "git-upload-pack"));
         let request = self.sign(&Credential::Operator, request)?;
         let reply = transport::exchange(request, self.deadlines.silence).await?;

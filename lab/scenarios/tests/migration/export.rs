@@ -243,3 +243,22 @@ async fn an_exported_repository_shadows_nothing_until_the_hub_has_more_in_it() -
     write_note(&world.direct("ada/new"), "only there").await?;
     ensure_refused(world.migrate(&["verify"]).await, &["shadowed"])
 }
+
+#[tokio::test]
+async fn an_export_gives_nothing_private_to_a_name_that_its_owner_has_left() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let (secret, to) = (world.model("lab/secret"), format!("{}/lab/secret", liar.url));
+    secret.create(true).await?;
+    let run = async || {
+        export_with((ADMIN_TOKEN, LEGACY_TOKEN), &world.gateway, &["lab/secret", "--to", &to]).await
+    };
+    run().await?;
+    // A hub deletes an account's repositories with it.
+    for id in [ID, "lab/secret"] {
+        world.direct(id).delete().await?;
+    }
+    ensure_refused(run().await, &["somebody else"])?;
+    ensure!(status(world.direct("lab/secret").info("main").await) == 404);
+    Ok(())
+}
