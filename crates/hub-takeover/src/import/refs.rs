@@ -63,7 +63,9 @@ impl RefRecords {
         let that_fit = MAX_BYTES / 2 / (NAMES_PER_CHANGE * longest).max(1);
         let (mut to_come, mut also) =
             (changes.len() as u64, Some(also).filter(|it| !it.is_empty()));
-        for batch in changes.chunks(that_fit.clamp(1, (MAX_OPERATIONS - 2) / 3)) {
+        // A branch that moves also records the head that it leaves.
+        let writes = if changes.iter().any(|(_, old, _)| old.is_some()) { 3 } else { 2 };
+        for batch in changes.chunks(that_fit.clamp(1, (MAX_OPERATIONS - 2) / writes)) {
             let mut transaction = Transaction::new(seen.id.partition());
             transaction.require(&self.catalog.name_key(&seen.name), Some(version));
             to_come -= batch.len() as u64;

@@ -13,6 +13,8 @@ use crate::{Error, RepositoryId, Result, Store};
 
 /// The sum may come to so many quotas: one for uploads that will be finished, and one for others.
 const MOST_QUOTAS: u64 = 2;
+/// Or to this, since a few repeated parts must not lock out an account whose quota is small.
+const LEAST_BYTES: u64 = 64 << 20;
 /// In this time it fades by one quota.
 const FADING: Duration = Duration::from_hours(24);
 
@@ -38,9 +40,11 @@ impl Store {
         let refusal = || {
             let balance = ledger.balance.lock();
             let quota = balance.quota.clone()?.after_unfinished(balance.unfinished_bytes);
-            let (left, most) =
-                (quota.unfinished_bytes, quota.limit_bytes.saturating_mul(MOST_QUOTAS));
-            // The first always passes, since a short file's pack may be twice as long.
+            let (left, most) = (
+                quota.unfinished_bytes,
+                quota.limit_bytes.saturating_mul(MOST_QUOTAS).max(LEAST_BYTES),
+            );
+            // The first always passes, since a whole pack is a little longer than that.
             (left > 0 && left + bytes > most)
                 .then(|| Error::UnfinishedOverQuota { account: quota.account.into(), left })
         };

@@ -135,26 +135,26 @@ async fn deleted_histories_use_up_a_second_allowance_until_they_are_collected() 
 #[tokio::test]
 async fn unfinished_uploads_leave_at_most_twice_the_quota() -> Result<()> {
     let scene = Scene::start().await?;
-    let set_quota = async || scene.node.operator.run(&["quota", "set", "ada", "3MiB"]).await;
+    let set_quota = async || scene.node.operator.run(&["quota", "set", "ada", "32MiB"]).await;
     set_quota().await?;
     let leave_unfinished = async |seed| {
-        let content = lab_driver::Content::from(noise(seed, 2 * MIB));
+        let content = lab_driver::Content::from(noise(seed, 24 * MIB));
         scene.model.xet_upload("main").await?.add(&content.pointer().await, &content).await
     };
     leave_unfinished(1).await?;
     leave_unfinished(2).await?;
     assert_refused(leave_unfinished(3).await, 403, "unfinished uploads");
     // What has been sent before can be finished, and that makes room for as much.
-    let first = scene.model.push(Protocol::Xet, "main", "a", noise(1, 2 * MIB)).await?;
+    let first = scene.model.push(Protocol::Xet, "main", "a", noise(1, 24 * MIB)).await?;
     scene.model.purge(&first.pointer.sha256).await?;
     leave_unfinished(3).await?;
     assert_refused(
-        scene.model.push(Protocol::WholeFile, "main", "b", noise(4, 2 * MIB)).await,
+        scene.model.push(Protocol::WholeFile, "main", "b", noise(4, 24 * MIB)).await,
         403,
         EXCEEDED,
     );
     set_quota().await?;
-    Ok(scene.model.push(Protocol::WholeFile, "main", "b", noise(4, 2 * MIB)).await.map(drop)?)
+    Ok(scene.model.push(Protocol::WholeFile, "main", "b", noise(4, 24 * MIB)).await.map(drop)?)
 }
 
 #[tokio::test]
