@@ -15,7 +15,7 @@ pub struct RevocationLog<'a>(pub &'a Objects<NoDeleting>);
 #[tessera_runtime::boxed]
 impl RevocationLog<'_> {
     /// Logs a token that has been revoked, in every cell that takes the entry. One must.
-    pub(crate) async fn add(&self, token: &Token) -> Result<()> {
+    pub async fn add(&self, token: &Token) -> Result<()> {
         self.log().add(&token.hash.to_string(), &token.user).await.map_err(|cause| {
             let fix = format!(
                 "the token is revoked, but no cell has logged that ({cause}), so restoring an \

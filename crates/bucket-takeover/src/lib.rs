@@ -121,7 +121,17 @@ impl Unattached {
         let blocks = Arc::new(Blocks::new(store.metadata().clone(), legacy.clone()));
         let hidden = Arc::new(HiddenKeys::new(store.clone(), legacy.clone()));
         let importer = Arc::new(importer);
-        let gateway = Gateway { buckets, blocks, hidden, mender, legacy, notes, importer };
+        let gateway = Gateway {
+            buckets,
+            blocks,
+            hidden,
+            mender,
+            legacy,
+            notes,
+            importer,
+            met_prefixes: quick_cache::sync::Cache::new(10_000).into(),
+            waivers: waivers.clone(),
+        };
         Self { settings, store, catalog, gateway, orders, news, waivers }
     }
 

@@ -2,6 +2,8 @@
 //!
 //! Invariant (fresh): a copy onto itself is conditional on the whole object as it was read. Until the
 //! freeze, whatever it does not replace is left to the legacy bucket to keep.
+//!
+//! Invariant (kept): a copy takes its source's tags to the legacy bucket, or is refused.
 
 use std::time::Duration;
 
@@ -14,7 +16,9 @@ use tessera_store::{Error as StoreError, FileId};
 use tokio::time::timeout;
 
 use crate::write::Target;
-use crate::{Body, Bucket, DeclaredBody, Digests, Error, Found, Result, Source, Write, hold};
+use crate::{
+    Body, Bucket, DeclaredBody, Digests, Error, Found, Result, Source, TAGGING, Write, hold,
+};
 
 /// S3 copies nothing larger in one request.
 const LARGEST_HASHED_BYTES: u64 = 5 << 30;
@@ -24,12 +28,13 @@ const LONGEST_HASHING: Duration = Duration::from_secs(10);
 #[tessera_runtime::boxed]
 impl Bucket {
     /// Makes `key` name the file of `source`, whose chunks are shared. Its headers and its kind of
-    /// checksum are the source's unless others are given.
+    /// checksum are the source's unless others are given, and so are its tags if it `keeps_tags`.
     pub async fn copy(
         &self,
         source: &Source,
         (key, condition): (&str, &Condition),
         (headers, algorithm): (Option<Headers>, Option<Algorithm>),
+        keeps_tags: bool,
     ) -> Result<Object> {
         let key = self.spelled(key).await?;
         loop {
@@ -45,22 +50,16 @@ impl Bucket {
                 false => condition,
             };
             let (portion, original) = (hold(|| self.layout.make(key)).await?, (&from, source_key));
-            let copied = match self.is_legacy(&portion).await? || found.home.is_none() {
-                true => {
-                    self.copy_bytes(original, found, (key, condition), (&headers, algorithm)).await
-                }
+            let changes = (&headers, algorithm, keeps_tags);
+            let is_forwarded = self.is_legacy(&portion).await?;
+            let copied = match is_forwarded || found.home.is_none() || found.has_tags {
+                true => self.copy_bytes(original, found, (key, condition), changes).await,
                 false => {
                     let target = (&portion.keys, key, condition);
                     match self.share(original, found.clone(), target, algorithm).await {
                         // A read can get past damage, and a sharing of chunks cannot.
                         Err(error) if error.is_damage() => {
-                            self.copy_bytes(
-                                original,
-                                found,
-                                (key, condition),
-                                (&headers, algorithm),
-                            )
-                            .await
+                            self.copy_bytes(original, found, (key, condition), changes).await
                         }
                         shared => shared,
                     }
@@ -140,7 +139,7 @@ impl Bucket {
         (from, source): (&Bucket, &str),
         found: Found,
         (key, condition): (&str, &Condition),
-        (headers, algorithm): (&Option<Headers>, Option<Algorithm>),
+        (headers, algorithm, keeps_tags): (&Option<Headers>, Option<Algorithm>, bool),
     ) -> Result<Object> {
         let (target, object) = (hold(|| self.target(key)).await?, &found.object);
         let is_onto_itself = from.layout.bucket == self.layout.bucket && source == key;
@@ -155,6 +154,7 @@ impl Bucket {
         if target.custody < Custody::Frozen
             && (is_onto_itself || *condition == Condition::None && !needs_our_checksum)
             && !found.is_recorded
+            && (is_onto_itself || keeps_tags || !found.has_tags)
             && (is_onto_itself || !hold(|| self.must_be_counted((from, source), &target)).await?)
         {
             let (bucket, etag) = (from.layout.bucket.clone(), object.etag.clone());
@@ -178,9 +178,13 @@ impl Bucket {
             }
             their_copy = Some(copy);
         }
+        let mut headers = object.headers.clone();
+        if keeps_tags && let Some(tags) = from.tags(source, &found).await? {
+            headers.insert(TAGGING.into(), tags);
+        }
         let pieces = from.bytes_of(source, &found, 0..object.size).await?.err_into().boxed();
         let body = Body { size: object.size, claims: DeclaredBody::taking(wanted), pieces };
-        self.store((&target, key), (object.headers.clone(), condition), body, their_copy).await
+        self.store((&target, key), (headers, condition), body, their_copy).await
     }
 
     /// Whether a quota must count a copy at once. We keep no record of one that the legacy bucket makes,

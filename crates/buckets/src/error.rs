@@ -47,6 +47,10 @@ pub enum Error {
         "this object can get another checksum only once its keys have been migrated: copy it to another key"
     )]
     ChecksumBeforeFreeze,
+    #[error(
+        "these tags cannot be kept: write without them, or have the operator waive `tags` for the object that is copied"
+    )]
+    Tags,
     #[error("{0}")]
     Invalid(&'static str),
     #[error(transparent)]
@@ -86,6 +90,7 @@ impl Error {
             | Self::InvalidPartOrder
             | Self::PartTooSmall(_)
             | Self::ChecksumBeforeFreeze
+            | Self::Tags
             | Self::Invalid(_) => ErrorKind::Invalid,
             Self::Contended => ErrorKind::Retry,
             Self::NoLegacyBucket => ErrorKind::Internal,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{EncryptedText, TokenId};
 use tessera_metadata::{Key, Record};
@@ -40,6 +41,16 @@ impl Buckets {
             metadata.put(&place, &record).await?;
         }
         Ok(())
+    }
+
+    /// The id, the token and the secret of each such key.
+    pub async fn adopted_keys(&self) -> Result<Vec<(String, TokenId, String)>> {
+        let all: Vec<_> = self.0.store.metadata().scan_table::<LegacyKey>().try_collect().await?;
+        let keys = all.into_iter().filter_map(|(place, record)| {
+            let secret = self.0.hub.signer().unseal_text(&record.value.secret)?;
+            Some((String::from_utf8_lossy(place.suffix()).into_owned(), record.value.token, secret))
+        });
+        Ok(keys.collect())
     }
 
     /// The token and the secret of such a key.

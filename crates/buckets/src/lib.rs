@@ -51,7 +51,7 @@ pub use layout::{Layout, Portion, Stage};
 pub use multipart::{Choice, ChosenPart, Completing, MAX_PARTS, OpenUpload, PartInfo};
 pub use read::{Pieces, Precondition, Reading, Source};
 pub use tessera_keyspace::BucketRecord;
-pub use upstream::{Forward, Found, ListingBounds, Upstream, Write};
+pub use upstream::{Forward, Found, ListingBounds, TAGGING, Upstream, Write};
 
 /// All buckets. It holds only caches, and clones share them.
 #[derive(Clone)]

@@ -3,6 +3,8 @@
 //! Each prefix holds a run of keys that no other shares, so their listings follow each other. Only
 //! the root's keys lie between them.
 
+use std::sync::Arc;
+
 use futures::future::try_join_all;
 use tessera_keyspace::{Listed, Selection};
 
@@ -20,13 +22,15 @@ impl Layout {
     ) -> Result<Vec<Listed<T>>> {
         if self.record.depth == 0 || !self.prefix_of(selection.prefix).is_empty() {
             return match self.look_up(selection.prefix).await? {
-                Ok(portion) => list(portion, ListingBounds { limit, until: None }).await,
+                Ok(portion) => list(portion, ListingBounds::first(limit)).await,
                 Err(_) => Ok(Vec::new()),
             };
         }
         let mut entries = self.list_prefixes(selection, limit, &list).await?;
         let until = entries.get(limit.saturating_sub(1)).map(|last| last.name.clone());
-        entries.extend(list(self.root.clone(), ListingBounds { limit, until }).await?);
+        let folded = entries.iter().filter(|it| it.item.is_none()).map(|it| it.name.clone());
+        let folded = Arc::new(folded.collect());
+        entries.extend(list(self.root.clone(), ListingBounds { limit, until, folded }).await?);
         entries.sort_by(|one, other| one.name.cmp(&other.name));
         drop_repeated_prefixes(&mut entries);
         entries.truncate(limit);
@@ -51,7 +55,7 @@ impl Layout {
             let lists = batch.into_iter().map(|portion| {
                 let is_one_entry = selection.common_prefix(&portion.prefix).is_some();
                 let limit = if is_one_entry { 1 } else { limit - before };
-                list(portion, ListingBounds { limit, until: None })
+                list(portion, ListingBounds::first(limit))
             });
             entries.extend(try_join_all(Vec::from_iter(lists)).await?.into_iter().flatten());
             drop_repeated_prefixes(&mut entries);

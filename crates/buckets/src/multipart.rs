@@ -17,7 +17,7 @@ use tessera_store::{Chosen, Error as StoreError, FileId, Hashed, Part, Parts, Up
 use crate::copy::as_copy_refusal;
 use crate::{
     Body, Bucket, Buckets, DeclaredBody, Digests, Error, ListingBounds, Portion, Reading,
-    Requester, Result, Source, Write, checksum, hold,
+    Requester, Result, Source, TAGGING, Write, checksum, hold,
 };
 
 /// The highest number that a part may have.
@@ -140,7 +140,11 @@ impl Bucket {
         let upload = Upload { opened, headers, checksum, completion: None, legacy_id: None };
         let open = || hold(|| portion.keys.open_upload(key, &upload));
         if !self.is_legacy(&portion).await? {
-            return open().await;
+            return if upload.headers.contains_key(TAGGING) {
+                Err(Error::Tags)
+            } else {
+                open().await
+            };
         }
         // Our record comes first, so that the legacy bucket has no upload of ours that we do not know.
         let (ours, theirs) = (Effect::begin(), Effects::default());
@@ -462,7 +466,8 @@ impl Completing<Hashed> {
             }
             let file = upload.parts().join(hashed).await?;
             let Completion { etag, checksum, .. } = completion.clone();
-            let (headers, modified) = (upload.record.headers.clone(), Timestamp::now());
+            let (mut headers, modified) = (upload.record.headers.clone(), Timestamp::now());
+            let has_tags = headers.remove(TAGGING).is_some();
             let object = Object {
                 sha256: file.sha256(),
                 size: file.size(),
@@ -480,7 +485,11 @@ impl Completing<Hashed> {
             {
                 return Ok(etag);
             }
-            match upload.was_completed_there(&object.etag).await {
+            let was_completed = match upload.was_completed_there(&object.etag).await {
+                Ok(false) if has_tags => Err(Error::Tags),
+                was_completed => was_completed,
+            };
+            match was_completed {
                 Ok(false) => Ok(bucket
                     .name_file((keys, key, &condition), (object, file), ending)
                     .await?

@@ -120,6 +120,7 @@ impl Bucket {
                 object,
                 home: Some(home),
                 is_recorded: true,
+                has_tags: false,
             }))
         };
         match recorded().await {
@@ -159,7 +160,26 @@ impl Bucket {
         }
     }
 
+    /// The tags of what a key was found to name, as the header [`crate::TAGGING`] spells them. Only an
+    /// object that the legacy bucket answers for can have any.
+    pub async fn tags(&self, key: &str, found: &Found) -> Result<Option<String>> {
+        match found.has_tags {
+            true => self.upstream()?.tags(&self.layout, self.spelled(key).await?).await,
+            false => Ok(None),
+        }
+    }
+
     async fn list(&self, selection: Selection<'_>, limit: usize) -> Result<Vec<Listed>> {
+        let entries = self.list_once(selection, limit).await?;
+        match self.upstream() {
+            Ok(upstream) if upstream.fetch_hidden_under(&self.layout, selection.prefix).await? => {
+                self.list_once(selection, limit).await
+            }
+            _ => Ok(entries),
+        }
+    }
+
+    async fn list_once(&self, selection: Selection<'_>, limit: usize) -> Result<Vec<Listed>> {
         let layout = &self.layout;
         if !layout.record.is_taken_over {
             return Ok(layout.root.keys.list(selection, limit).await?);

@@ -1,6 +1,7 @@
 //! What buckets need of a legacy bucket that is being taken over. Once a repository has switched,
 //! they ask only about damage to one of its files, a key that the switch may have missed, or an older upload.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -11,6 +12,9 @@ use tessera_keyspace::{
 use tessera_metadata::Transaction;
 
 use crate::{BodyPieces, Digests, Layout, Pieces, Portion, Result};
+
+/// The header by which a write takes tags to the legacy bucket. No object of ours has it.
+pub const TAGGING: &str = "x-amz-tagging";
 
 /// The takeover of some legacy buckets. The caller has been admitted already.
 #[tessera_runtime::boxed]
@@ -29,6 +33,14 @@ pub trait Upstream: Send + Sync {
 
     /// Imports a key that the switch has missed since no listing shows it. `false` if it is no such key.
     async fn fetch_hidden(&self, layout: &Layout, key: &str) -> Result<bool>;
+
+    /// Keeps the keys that only a listing of this prefix shows there, which has just been made. Returns
+    /// whether that must be made again, since the switch had missed them.
+    async fn fetch_hidden_under(&self, layout: &Layout, prefix: &str) -> Result<bool>;
+
+    /// The tags of an object that was found there, as the header [`TAGGING`] spells them. `None` if it
+    /// has none, or the operator has given them up.
+    async fn tags(&self, layout: &Layout, key: &str) -> Result<Option<String>>;
 
     /// Bytes of an object that was found there. It is `Contended` if the key has changed since.
     async fn read(
@@ -98,6 +110,8 @@ pub struct Found {
     pub home: Option<Portion>,
     /// Whether our own record says so, and not the legacy bucket.
     pub is_recorded: bool,
+    /// Whether the legacy bucket says that it has tags.
+    pub has_tags: bool,
 }
 
 /// How much of a listing is wanted.
@@ -107,6 +121,15 @@ pub struct ListingBounds {
     pub limit: usize,
     /// Those that sort after this may be left out.
     pub until: Option<String>,
+    /// Common prefixes that are listed anyway, and so may be left out too.
+    pub folded: Arc<BTreeSet<String>>,
+}
+
+impl ListingBounds {
+    /// So many entries, with none left out.
+    pub fn first(limit: usize) -> Self {
+        Self { limit, until: None, folded: Arc::default() }
+    }
 }
 
 /// A write to one key of the legacy bucket. An `upload` is that bucket's id for one.

@@ -12,12 +12,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tessera_accounts::Access;
 use tessera_keyspace::{Change, Condition, Content, Custody, Headers, Held, Keyspace, Object};
 use tessera_metadata::Transaction;
-use tessera_runtime::{Reserve, Timestamp};
+use tessera_runtime::{ErrorKind, Reserve, Timestamp};
 use tessera_store::{Count, Error as StoreError, FileId, PinnedFile, Reservation};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    Body, Bucket, Buckets, Digests, Error, Portion, Requester, Result, Stage, Write, hold,
+    Body, Bucket, Buckets, Digests, Error, Portion, Requester, Result, Stage, TAGGING, Write, hold,
 };
 
 const FORWARDS_AT_ONCE: usize = 32;
@@ -63,7 +63,7 @@ impl Bucket {
     pub(crate) async fn store(
         &self,
         (Target { portion, custody, held }, key): (&Target, &str),
-        (headers, condition): (Headers, &Condition),
+        (mut headers, condition): (Headers, &Condition),
         body: Body,
         their_copy: Option<Write>,
     ) -> Result<Object> {
@@ -93,6 +93,10 @@ impl Bucket {
             let write = their_copy.unwrap_or(Write::Put { headers, condition, digests });
             forward = Some(self.upstream()?.forward((&self.layout, portion, key), write, body));
         }
+        let has_tags = headers.remove(TAGGING).is_some();
+        if has_tags && forward.is_none() {
+            return Err(Error::Tags);
+        }
         let like = Vec::from_iter(earlier.as_ref().map(|it| it.sha256));
         let file = keys.roots().write(size, like, pieces).await?;
         let Digests { md5, checksum } = seen.get().expect("the body has ended").clone();
@@ -112,6 +116,10 @@ impl Bucket {
             {
                 return Ok(Object { etag, ..object });
             }
+        }
+        if has_tags {
+            keys.roots().abandon(file).await;
+            return Err(Error::Tags);
         }
         self.name_file((keys, key, condition), (object, file), also).await
     }
@@ -162,29 +170,35 @@ impl Bucket {
         .await
     }
 
-    /// Deletes many keys, a few dozen at a time.
-    pub async fn delete_keys(&self, keys: BTreeSet<&str>) -> Result<()> {
-        let mut by_prefix = BTreeMap::<_, BTreeSet<_>>::new();
-        for key in keys {
-            let key = self.spelled(key).await?;
+    /// Deletes many keys, a few dozen at a time. Returns those that the legacy bucket has refused.
+    pub async fn delete_keys(&self, keys: BTreeSet<&str>) -> Result<Vec<(String, Error)>> {
+        let (mut by_prefix, mut spellings) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
+        for given in keys {
+            let key = self.spelled(given).await?;
             by_prefix.entry(self.layout.prefix_of(key)).or_default().insert(key);
+            spellings.insert(key, given);
         }
         let groups = by_prefix.into_values().map(Vec::from_iter);
         let look_until = Instant::now() + LONGEST_LOOK;
         let deletions = Vec::from_iter(groups.map(|it| self.delete_together(it, look_until)));
-        Reserve::open_to(stream::iter(deletions).buffered(FORWARDS_AT_ONCE).try_collect()).await
+        let deletions = stream::iter(deletions).buffered(FORWARDS_AT_ONCE);
+        let refused = Reserve::open_to(deletions.try_concat()).await?;
+        Ok(refused.into_iter().map(|(key, error)| (spellings[&*key].into(), error)).collect())
     }
 
     /// Deletes keys of one repository.
-    async fn delete_together(&self, keys: Vec<&str>, look_until: Instant) -> Result<()> {
+    async fn delete_together(
+        &self,
+        keys: Vec<&str>,
+        look_until: Instant,
+    ) -> Result<Vec<(String, Error)>> {
         let Some(portion) = self.portion_to_delete_in(&keys, look_until).await? else {
-            return Ok(());
+            return Ok(Vec::new());
         };
         let condition = &Condition::None;
         if self.is_legacy(&portion).await? {
-            let deletions =
-                Vec::from_iter(keys.iter().map(|key| self.delete_exactly(key, condition)));
-            return stream::iter(deletions).buffered(FORWARDS_AT_ONCE).try_collect().await;
+            let deletions = Vec::from_iter(keys.iter().map(|key| self.delete_or_name(key)));
+            return stream::iter(deletions).buffered(FORWARDS_AT_ONCE).try_concat().await;
         }
         let changes = Vec::from_iter(keys.iter().map(|key| Change { key, condition, put: None }));
         for changes in changes.chunks(Change::AT_ONCE) {
@@ -194,7 +208,17 @@ impl Bucket {
             })
             .await?;
         }
-        Ok(())
+        Ok(Vec::new())
+    }
+
+    /// Deletes a key of a batch, or returns it with the legacy bucket's refusal, which no retry would change.
+    async fn delete_or_name(&self, key: &str) -> Result<Vec<(String, Error)>> {
+        match self.delete_exactly(key, &Condition::None).await {
+            Err(error @ Error::Upstream { kind: ErrorKind::Invalid | ErrorKind::Denied, .. }) => {
+                Ok(vec![(key.into(), error)])
+            }
+            deleted => deleted.map(|()| Vec::new()),
+        }
     }
 
     async fn portion_to_delete_in(

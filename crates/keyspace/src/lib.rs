@@ -28,6 +28,7 @@ mod recent;
 mod records;
 mod room;
 mod upload;
+mod window;
 
 use tessera_metadata::{Metadata, Transaction};
 use tessera_store::{Count, Counted, CountedRoots, Part, RepositoryId, Store};

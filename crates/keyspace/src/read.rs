@@ -10,6 +10,7 @@ use tessera_metadata::{Version, Versioned};
 use tessera_runtime::charge;
 use tessera_store::{Error as StoreError, Purges, Retired};
 
+use crate::window::{Window, beyond};
 use crate::{
     Custody, Error, Held, KeyRecord, Keyspace, LastWrite, Object, OpenEpoch, Provenance, Result,
 };
@@ -17,6 +18,8 @@ use crate::{
 /// A scan that follows a leap reads so many records, and each after it twice as many.
 const FIRST_RECORDS: usize = 16;
 const MOST_RECORDS: usize = 512;
+/// Most listings need no more scans than this, and those reach to the end of the prefix.
+const WIDE_SCANS: usize = 3;
 /// What an entry takes apart from its text, and how often that is copied, on the way to a reply.
 const ENTRY_BYTES: usize = 1024;
 const COPIES_OF_TEXT: usize = 8;
@@ -132,7 +135,7 @@ impl Keyspace {
 
     /// The first `limit` entries. Fewer means that there are no more.
     pub async fn list(&self, selection: Selection<'_>, limit: usize) -> Result<Vec<Listed>> {
-        self.scan(selection, limit, false).await
+        self.scan(selection, limit, false, &BTreeSet::new()).await
     }
 
     /// The same, of only the keys that have records. The caller answers for any others.
@@ -141,7 +144,18 @@ impl Keyspace {
         selection: Selection<'_>,
         limit: usize,
     ) -> Result<Vec<Listed>> {
-        self.scan(selection, limit, true).await
+        self.scan(selection, limit, true, &BTreeSet::new()).await
+    }
+
+    /// The same for a caller that has these entries already. It leaves out the common prefixes among them,
+    /// and whatever could not be one of the first `limit` of both.
+    pub async fn list_recorded_beside(
+        &self,
+        selection: Selection<'_>,
+        limit: usize,
+        shown: &BTreeSet<String>,
+    ) -> Result<Vec<Listed>> {
+        self.scan(selection, limit, true, shown).await
     }
 
     async fn scan(
@@ -149,18 +163,21 @@ impl Keyspace {
         selection: Selection<'_>,
         limit: usize,
         mut records_suffice: bool,
+        shown: &BTreeSet<String>,
     ) -> Result<Vec<Listed>> {
-        let key = |name: &str| KeyRecord::key(self.repository, name);
-        // No text holds this byte, so this sorts after every key that begins with the prefix.
-        let beyond = |common: &str| key(common).with([0xff]);
-        let prefix = key(selection.prefix);
-        let mut after =
-            selection.common_prefix(selection.after).map_or(key(selection.after), beyond);
+        let key = |name: &[u8]| KeyRecord::key(self.repository, "").with(name);
+        let until = shown.iter().nth(limit.saturating_sub(1));
+        let mut after = match selection.common_prefix(selection.after) {
+            Some(common) => beyond(common.as_bytes()),
+            None => selection.after.into(),
+        };
+        let (mut window, mut scans) = (Window::new(selection.prefix), 0);
         let mut wanted = if selection.delimiter.is_empty() { limit } else { FIRST_RECORDS };
         let mut entries = Vec::<Listed>::new();
         while entries.len() < limit {
             wanted = wanted.min(MOST_RECORDS);
-            let page = self.metadata().scan(&prefix, Some(&after), wanted).await?;
+            let (prefix, start) = (key(&window.prefix), key(&after));
+            let page = self.metadata().scan(&prefix, Some(&start), wanted).await?;
             // This comes second, since the records of a deleted repository may be cleared at once.
             let (_, State { purges, custody, .. }) = self.read_records(&[]).await?;
             // The page may be from before the switch.
@@ -171,29 +188,45 @@ impl Keyspace {
             }
             let objects = Vec::from_iter(page.iter().map(|(_, record)| record.value.0.as_ref()));
             let purged = self.are_purged(objects, purges.is_some()).await?;
-            let (is_last, before) = (page.len() < wanted, entries.len());
+            let (is_last, before, mut used) = (page.len() < wanted, after.clone(), 0);
             for ((place, record), is_purged) in page.into_iter().zip(purged) {
-                if place <= after || entries.len() == limit {
+                let name = KeyRecord::name_in(&place);
+                if place <= key(&after) || entries.len() == limit {
                     continue;
                 }
-                let name = KeyRecord::name_in(&place);
-                after = place;
+                let common = selection.common_prefix(&name);
+                if until.is_some_and(|until| common.unwrap_or(&name) > until.as_str()) {
+                    return Ok(entries);
+                }
+                (after, used) = (name.clone().into(), used + 1);
+                if let Some(common) = common.filter(|it| shown.contains(*it)) {
+                    after = beyond(common.as_bytes());
+                    continue;
+                }
                 let is_shown = !is_purged && record.value.1 != Provenance::Copied;
                 let Some(object) = record.value.0.filter(|_| is_shown) else { continue };
                 charge(Listed::charged_bytes(&name)).await;
-                entries.push(match selection.common_prefix(&name) {
+                entries.push(match common {
                     Some(common) => {
-                        after = beyond(common);
+                        after = beyond(common.as_bytes());
                         Listed { name: common.to_owned(), item: None }
                     }
                     // No listing shows the headers, which may be long.
                     None => Listed { name, item: Some(Object { headers: [].into(), ..object }) },
                 });
             }
+            scans += 1;
             if is_last {
-                break;
+                after = after.max(beyond(&window.prefix));
+                if !window.widen() {
+                    break;
+                }
+            } else {
+                wanted = FIRST_RECORDS.max(2 * used);
+                if scans >= WIDE_SCANS {
+                    window.narrow(&before, &after);
+                }
             }
-            wanted = FIRST_RECORDS.max(2 * (entries.len() - before));
         }
         Ok(entries)
     }

@@ -31,7 +31,7 @@ fn spell(error: &Error) -> S3Error {
         Error::InvalidPart(_) => Code::InvalidPart,
         Error::InvalidPartOrder => Code::InvalidPartOrder,
         Error::PartTooSmall(_) => Code::EntityTooSmall,
-        Error::ChecksumBeforeFreeze => Code::NotImplemented,
+        Error::ChecksumBeforeFreeze | Error::Tags => Code::NotImplemented,
         Error::Store(StoreError::Body(cause)) => return of_body(&**cause),
         Error::Store(StoreError::WrongSize { .. }) => Code::IncompleteBody,
         Error::Store(StoreError::TooLarge) => Code::EntityTooLarge,

@@ -23,8 +23,6 @@ use crate::error::of_body;
 use crate::frames::Frames;
 use crate::options::{Options, query_names};
 
-/// Short of 20 s, so that the answer has arrived by then.
-const LONGEST_HOLD: Duration = Duration::from_secs(19);
 /// Headway within so much of a hold does not lengthen it, so that brief work is always refused in time.
 const BRIEF_WORK: Duration = Duration::from_secs(9);
 /// A thousand of the longest keys, with every letter escaped.
@@ -103,9 +101,9 @@ impl Incoming {
         }))))
     }
 
-    /// Ends once the client has waited for us for as long as it may. While it `is_patient`, that time
+    /// Ends once the client has waited for us for the `longest` that it may. While it `is_patient`, that time
     /// counts from the request's last headway.
-    pub(crate) async fn held_too_long(&self, is_patient: impl Fn() -> bool) {
+    pub(crate) async fn held_too_long(&self, longest: Duration, is_patient: impl Fn() -> bool) {
         loop {
             let since = {
                 let state = self.0.lock();
@@ -113,11 +111,16 @@ impl Incoming {
                 let counts = |last: &Instant| *last > since + BRIEF_WORK && is_patient();
                 state.headway.last().filter(counts).unwrap_or(since)
             };
-            if since.elapsed() >= LONGEST_HOLD {
+            if since.elapsed() >= longest {
                 return;
             }
-            sleep_until(since + LONGEST_HOLD).await;
+            sleep_until(since + longest).await;
         }
+    }
+
+    /// How long the client has waited for us since it last sent anything.
+    pub(crate) fn held_for(&self) -> Duration {
+        self.0.lock().held_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Why the body failed here, if it did.

@@ -4,7 +4,7 @@
 //!
 //! | File | Sees to it that |
 //! |---|---|
-//! | `serve.rs` | its memory is charged, and it is not held for long |
+//! | `serve.rs`, `holds.rs` | its memory is charged, and it is not held for long |
 //! | `incoming.rs`, `frames.rs` | its body is bounded, and ends cleanly |
 //! | `access.rs` | its key works, and has signed all that it asks for |
 //! | `hosts.rs` | there is no doubt which bucket it means |
@@ -16,6 +16,7 @@ mod access;
 mod checksums;
 mod error;
 mod frames;
+mod holds;
 mod hosts;
 mod incoming;
 mod listings;
@@ -64,6 +65,7 @@ pub fn router(
     service.set_route(signed::Signed { keys: keys(), parser: parser.build() });
     let server = serve::Server {
         service: service.build(),
+        holds: holds::Holds::new(),
         memory: Budget::for_growth(request_memory_bytes),
     };
     // The routes differ only in how they are counted.

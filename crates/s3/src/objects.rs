@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::http::header::{
     ACCEPT_RANGES, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, ETAG, EXPIRES,
-    LAST_MODIFIED, X_CONTENT_TYPE_OPTIONS,
+    LAST_MODIFIED, VARY, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Uri};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -113,7 +113,12 @@ fn kept_headers(object: &Object, uri: &Uri) -> S3Result<HeaderMap> {
             HeaderName::try_from(&name).ok().zip(HeaderValue::from_bytes(value.as_bytes()).ok());
         header.ok_or_else(|| s3_error!(InvalidArgument, "{name} cannot be a header"))
     });
-    headers.collect()
+    let mut headers = headers.collect::<S3Result<HeaderMap>>()?;
+    // A client would take a `Cache-Control` of ours for the object's, and store it with a copy.
+    if !headers.contains_key(CACHE_CONTROL) {
+        headers.insert(VARY, HeaderValue::from_static("*"));
+    }
+    Ok(headers)
 }
 
 /// A cache takes the headers of a 304 in place of those that it has.
@@ -121,7 +126,7 @@ fn not_modified(object: &Object, uri: &Uri) -> S3Result<S3Error> {
     let (mut answer, mut headers) = (s3_error!(NotModified), validators(object));
     let mut kept = kept_headers(object, uri)?;
     headers.extend(
-        [CACHE_CONTROL, EXPIRES]
+        [CACHE_CONTROL, EXPIRES, VARY]
             .into_iter()
             .filter_map(|name| kept.remove(&name).map(|value| (name, value))),
     );
@@ -149,11 +154,9 @@ pub(crate) async fn copy(
 ) -> S3Result<S3Response<CopyObjectOutput>> {
     let ((requester, options), input) = (admitted(&mut request), request.input);
     let source = copy_source(input.copy_source, &options)?;
-    let replaces = options
-        .get("x-amz-metadata-directive")
-        .is_some_and(|it| it.eq_ignore_ascii_case("REPLACE"));
+    let replaces = |name| options.get(name).is_some_and(|it| it.eq_ignore_ascii_case("REPLACE"));
     let changes = (
-        replaces.then(|| options.object_headers()).transpose()?,
+        replaces("x-amz-metadata-directive").then(|| options.object_headers()).transpose()?,
         checksums::named_algorithm(&options)?,
     );
     if (&source.bucket, &source.key) == (&input.bucket, &input.key) && changes == (None, None) {
@@ -164,7 +167,12 @@ pub(crate) async fn copy(
     }
     let bucket = buckets.open(&requester, &input.bucket, Access::Write).await.map_err(refusal)?;
     let object = bucket
-        .copy(&source, (&input.key, &options.condition()?), changes)
+        .copy(
+            &source,
+            (&input.key, &options.condition()?),
+            changes,
+            !replaces("x-amz-tagging-directive"),
+        )
         .await
         .map_err(refusal)?;
     let mut result = CopyObjectResult {

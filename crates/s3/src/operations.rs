@@ -11,7 +11,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use serde_json::json;
 use tessera_accounts::{Access, AuditLog};
 use tessera_admission::Admission;
-use tessera_buckets::{Buckets, Precondition, Requester, Source};
+use tessera_buckets::{Buckets, Found, Precondition, Requester, Source};
 
 use crate::access::admitted;
 use crate::error::{of_kind, refusal};
@@ -42,30 +42,31 @@ impl Operations {
         self.buckets.open(requester, name, access).await.map_err(refusal)
     }
 
-    /// The bucket, if it has this key.
+    /// The bucket and what the key names, if it has that key.
     async fn open_at(
         &self,
         requester: &Requester,
         bucket: String,
         key: String,
-    ) -> S3Result<tessera_buckets::Bucket> {
+    ) -> S3Result<(tessera_buckets::Bucket, Found)> {
         let source = Source { bucket, key, precondition: Precondition::default() };
-        Ok(self.buckets.read(requester, (&source, false), |_| Some(0..0)).await.map_err(refusal)?.0)
+        let read = self.buckets.read(requester, (&source, false), |_| Some(0..0));
+        read.await.map(|(bucket, reading)| (bucket, reading.found)).map_err(refusal)
     }
 
     /// Runs the deletion of these keys, or with none of the bucket itself.
-    async fn audited(
+    async fn audited<T>(
         &self,
         requester: &Requester,
         (bucket, keys): (&str, &[&str]),
-        deletion: impl Future<Output = tessera_buckets::Result<()>>,
-    ) -> S3Result<()> {
+        deletion: impl Future<Output = tessera_buckets::Result<T>>,
+    ) -> S3Result<T> {
         let subjects =
             keys.chunks(KEYS_PER_AUDIT_ENTRY).map(|keys| json!({ "bucket": bucket, "keys": keys }));
         let subjects = subjects.chain(keys.is_empty().then(|| json!({ "bucket": bucket })));
         let details = subjects.map(|subject| subject.to_string()).collect();
-        let status = |outcome: &S3Result<()>| match outcome {
-            Ok(()) => 200,
+        let status = |outcome: &S3Result<T>| match outcome {
+            Ok(_) => 200,
             Err(error) => error.status_code().map_or(500, |status| status.as_u16()),
         };
         // Some keys may have gone before others are refused.
@@ -193,21 +194,27 @@ impl S3 for Operations {
         let name = self
             .open_at(&admitted(&mut request).0, request.input.bucket, request.input.key)
             .await?
+            .0
             .name;
         let (grants, owner) = (private(name.owner()), owner(name.owner()));
         Ok(S3Response::new(GetObjectAclOutput { grants, owner, request_charged: None }))
     }
 
-    /// No object has tags. The aws command asks before it copies a large one.
+    /// Only a legacy bucket's object can have tags. The aws command asks before it copies a large one.
     async fn get_object_tagging(
         &self,
         mut request: S3Request<GetObjectTaggingInput>,
     ) -> Answer<GetObjectTaggingOutput> {
-        self.open_at(&admitted(&mut request).0, request.input.bucket, request.input.key).await?;
-        Ok(S3Response::new(Default::default()))
+        let ((requester, _), input) = (admitted(&mut request), request.input);
+        let (bucket, found) = self.open_at(&requester, input.bucket, input.key.clone()).await?;
+        let tags = bucket.tags(&input.key, &found).await.map_err(refusal)?.unwrap_or_default();
+        let tag_set = form_urlencoded::parse(tags.as_bytes())
+            .map(|(key, value)| Tag { key: Some(key.into()), value: Some(value.into()) })
+            .collect();
+        Ok(S3Response::new(GetObjectTaggingOutput { tag_set, ..Default::default() }))
     }
 
-    /// No object has annotations either, which the same command may ask for.
+    /// No object has annotations, which the same command may ask for.
     async fn get_object(&self, mut request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
         if !lists_annotations(&request.uri) {
             return objects::get(&self.buckets, self.admission.as_ref(), request).await;
@@ -288,7 +295,18 @@ impl S3 for Operations {
         let keys = BTreeSet::from_iter(deleted.iter().filter_map(|object| object.key.as_deref()));
         if !keys.is_empty() {
             let listed = Vec::from_iter(keys.iter().copied());
-            self.audited(&requester, (&input.bucket, &listed), bucket.delete_keys(keys)).await?;
+            let deletion = bucket.delete_keys(keys);
+            for (key, error) in self.audited(&requester, (&input.bucket, &listed), deletion).await?
+            {
+                let (key, error) = (Some(key), refusal(error));
+                deleted.retain(|object| object.key != key);
+                errors.push(Error {
+                    key: key.filter(|key| objects::fits_xml(key)),
+                    version_id: None,
+                    code: Some(error.code().as_str().into()),
+                    message: error.message().map(Into::into),
+                });
+            }
         }
         let deleted = (quiet != Some(true)).then_some(deleted);
         Ok(S3Response::new(DeleteObjectsOutput {

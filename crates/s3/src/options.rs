@@ -3,6 +3,7 @@
 //! Invariant: an operation, a header of S3's or a parameter that is not listed here is refused. So a
 //! client that asks for encryption, a lock or a version never assumes that it got one. An option is
 //! listed if it is met already, since no object is archived, locked, encrypted, tagged or annotated.
+//! The tags of an upload in parts go to a legacy bucket, or are refused later.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -59,9 +60,11 @@ fn options_of(operation: &str) -> Option<&'static [&'static str]> {
             &[LISTING, "max-keys list-type continuation-token start-after fetch-owner"]
         }
         "ListObjectVersions" => &[LISTING, "max-keys versions key-marker version-id-marker"],
-        "CreateMultipartUpload" => {
-            &[PRIVATE, NEW_OBJECT, "uploads x-amz-checksum-algorithm x-amz-checksum-type"]
-        }
+        "CreateMultipartUpload" => &[
+            PRIVATE,
+            NEW_OBJECT,
+            "uploads x-amz-checksum-algorithm x-amz-checksum-type x-amz-tagging",
+        ],
         "UploadPart" => &[BODY, "uploadid partnumber"],
         "UploadPartCopy" => &[SOURCE, "uploadid partnumber x-amz-copy-source-range"],
         "CompleteMultipartUpload" => {

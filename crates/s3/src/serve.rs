@@ -1,8 +1,7 @@
 //! What is done around every request.
 //!
 //! Invariant: no request waits for us for 20 s without headway. If it would, it is dropped, and told truly
-//! whether it may have been applied. After a longer hold, or two that end in a 503, Gitea forgets a push
-//! that it has acknowledged (`journal/s3-bridge.md`), so no headway lengthens the hold of its writes.
+//! whether it may have been applied. Gitea's writes get less time (`holds.rs`).
 //!
 //! Invariant: a request that gets a 4xx has changed nothing.
 
@@ -11,7 +10,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_RANGE, CONTENT_TYPE, USER_AGENT};
+use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_RANGE, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::map_request;
@@ -26,11 +25,13 @@ use tessera_runtime::phase::inherit;
 use tessera_runtime::{Budget, Meter, OverBudget};
 use tracing::Instrument;
 
+use crate::holds::Holds;
 use crate::incoming::Incoming;
 use crate::options::{query, query_names};
 
 pub(crate) struct Server {
     pub(crate) service: S3Service,
+    pub(crate) holds: Holds,
     pub(crate) memory: Budget,
 }
 
@@ -61,8 +62,8 @@ pub(crate) async fn serve(State(server): State<Arc<Server>>, request: Request) -
     }
     // A write whose client hangs up must still drop its pins, but must not land long afterwards.
     let waiting = Arc::new(());
-    let (client, may_be_gitea) = (Arc::downgrade(&waiting), may_be_gitea(&request));
-    let is_patient = move || !may_be_gitea && client.strong_count() > 0;
+    let client = Arc::downgrade(&waiting);
+    let is_patient = move || client.strong_count() > 0;
     let answer = async move { server.answer(request, is_patient).await };
     tokio::spawn(inherit(answer.in_current_span())).await.expect("a request does not panic")
 }
@@ -79,6 +80,7 @@ impl Server {
             Incoming::new(&head, body, headway.clone()),
         );
         let (effects, is_read) = (Effects::default(), head.method.is_safe());
+        let (hold, mut is_given_up) = (self.holds.begin(&head), false);
         state_payload_hash(&mut head);
         let call = async {
             refuse_form(&head.method, head.headers.get(CONTENT_TYPE))?;
@@ -89,7 +91,10 @@ impl Server {
         let outcome = tokio::select! {
             biased;
             outcome = meter.run(effects.watch(headway.watch(Box::pin(call)))) => outcome.unwrap_or_else(|it| Err(over_budget(it))),
-            () = incoming.held_too_long(is_patient) => Err(give_up(is_read, effects.may_have_written())),
+            () = incoming.held_too_long(hold.longest, || hold.is_elastic() && is_patient()) => {
+                is_given_up = true;
+                Err(give_up(is_read, effects.may_have_written()))
+            }
         };
         // `s3s` hides why a body failed.
         let outcome = incoming.take_refusal().map_or(outcome, Err);
@@ -114,17 +119,13 @@ impl Server {
         if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
-        if !incoming.finish() {
+        self.holds.end(&hold, response.status(), incoming.held_for());
+        // A balancer can give a new connection to a gateway that is better off.
+        if !incoming.finish() || is_given_up {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
     }
-}
-
-/// Gitea names only its library. MinIO's own client adds its name to that.
-fn may_be_gitea(request: &Request) -> bool {
-    let agent = request.headers().get(USER_AGENT).and_then(|it| it.to_str().ok());
-    agent.is_some_and(|it| it.contains("minio-go/") && !it.contains(" mc/"))
 }
 
 /// Presigning can move the body's hash into the query, where `s3s` would not look for it.

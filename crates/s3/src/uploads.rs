@@ -14,6 +14,7 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 use tessera_accounts::Access;
 use tessera_buckets::{
     Buckets, Choice, ChosenPart, Completing, Error, MAX_PARTS, OpenUpload, PartInfo, Requester,
+    TAGGING,
 };
 use tessera_store::{Hashed, UploadId};
 
@@ -43,7 +44,11 @@ pub(crate) async fn create(
             ));
         }
     };
-    let (headers, checksum) = (options.object_headers()?, algorithm.map(|it| (it, is_of_parts)));
+    let (mut headers, checksum) =
+        (options.object_headers()?, algorithm.map(|it| (it, is_of_parts)));
+    // So the aws command carries the tags of a large object over to its copy.
+    let tags = options.get(TAGGING).filter(|it| !it.is_empty());
+    headers.extend(tags.map(|tags| (TAGGING.to_owned(), tags.to_owned())));
     let bucket = buckets.open(&requester, &input.bucket, Access::Write).await.map_err(refusal)?;
     let id = bucket.begin_upload(&input.key, headers, checksum).await.map_err(refusal)?;
     Ok(CreateMultipartUploadOutput {

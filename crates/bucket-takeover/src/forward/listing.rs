@@ -80,7 +80,9 @@ impl Gateway {
                 let judged: Vec<_> = judged.try_collect().await?;
                 shown.extend(judged.into_iter().flatten().map(|it| (it.name, it.item)));
             }
-            let ours = keys.list_recorded(selection, limit).await?;
+            let ours = keys
+                .list_recorded_beside(selection, limit, &shown.keys().cloned().collect())
+                .await?;
             shown.extend(ours.into_iter().map(|it| (it.name, it.item)));
             Ok(shown.into_iter().take(limit).map(|(name, item)| Listed { name, item }).collect())
         }
@@ -96,8 +98,7 @@ impl Gateway {
         match (&entry.item, held) {
             (None, _) => {
                 let inside = Selection { prefix: &entry.name, ..Selection::default() };
-                let first =
-                    self.overlay(place, inside, ListingBounds { limit: 1, until: None }).await?;
+                let first = self.overlay(place, inside, ListingBounds::first(1)).await?;
                 Ok((!first.is_empty()).then_some(entry))
             }
             (_, Held::Known(object)) if !fault::planted("BUG_TOMBSTONES_IGNORED") => {

@@ -1,27 +1,36 @@
-//! Keys that a switch may have missed, and that a client names before the bucket is detached.
+//! Keys that a switch may have missed, and that a client names or lists before the bucket is detached.
 //!
 //! Invariant (kept): such a key is imported by the rule of `switch/missed.rs`, so only if it has no record.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessera_buckets::{Error, Layout, Result, Stage, hold};
-use tessera_keyspace::Held;
+use tessera_keyspace::{Custody, Held, Selection};
 use tokio::time::timeout;
 
 use super::Gateway;
 use crate::attachment::is_released;
-use crate::hidden::folders_of;
+use crate::hidden::{folders_of, id_of};
 use crate::marks::may_lack_tombstones;
+use crate::{Obstacle, Reason};
 
 /// For a server that `verify` has released, and that may be off.
 const PATIENCE: Duration = Duration::from_secs(5);
+
+/// What has been done for all the hidden keys under a prefix. A gateway keeps any that it writes later.
+#[derive(Clone, Copy)]
+pub(crate) enum Met {
+    Traced,
+    Imported,
+}
 
 #[tessera_runtime::boxed]
 impl Gateway {
     /// Whether the legacy bucket has a key. One that has been released and does not answer has none.
     pub(super) async fn has_there(&self, layout: &Layout, key: &str) -> Result<bool> {
         let has = self.legacy.has(&layout.bucket, key);
-        Ok(match is_released(&self.notes.metadata, std::slice::from_ref(layout)).await? {
+        Ok(match self.is_released(layout).await? {
             true => matches!(timeout(PATIENCE, has).await, Ok(Ok(true))),
             false => has.await?,
         })
@@ -29,40 +38,124 @@ impl Gateway {
 
     /// Imports a key without a record, if another one may have hidden it. Returns whether it was there.
     pub(super) async fn fetch_if_hidden(&self, layout: &Layout, key: &str) -> Result<bool> {
-        if !may_be_hidden(layout, key).await? {
+        if !self.may_be_hidden(layout, key).await? {
             return Ok(false);
         }
         // Another reader may have imported it since our caller looked.
         if has_record(layout, key).await? {
             return Ok(true);
         }
-        // Only the operator can say whether such a key was deleted.
-        let is_doubtful = layout.find(key).await?.is_none_or(|it| it.is_born_here)
-            && may_lack_tombstones(&self.notes.metadata, layout).await?;
-        if is_doubtful || !self.has_there(layout, key).await? {
+        if self.is_doubtful(layout, key).await? || !self.has_there(layout, key).await? {
             return Ok(false);
         }
         // If its import outlasts the request, `verify` names it and `migrate start` fetches it.
-        self.hidden.keep_unless_recorded(layout, key).await?;
+        self.hidden.keep_unless_recorded(layout, &[key]).await?;
         let portion = hold(|| layout.make(key)).await?;
         self.importer.settle((layout, &portion), [key.to_owned()].into()).await?;
         Ok(true)
     }
-}
 
-/// Whether a read of a key without a record would ask the legacy bucket. That need not be up to tell.
-pub(super) async fn may_be_hidden(layout: &Layout, key: &str) -> Result<bool> {
-    let folders = folders_of(key);
-    if folders.is_empty() || layout.stage().await? == Stage::Detached {
-        return Ok(false);
-    }
-    for folder in folders {
-        // A deletion here leaves the key there, so its tombstone counts.
-        if has_record(layout, folder).await? {
-            return Ok(true);
+    /// Keeps the hidden keys that a listing of this prefix shows there, and imports those of frozen
+    /// repositories. Returns whether a listing that came before this may lack them.
+    pub(super) async fn fetch_if_hidden_under(
+        &self,
+        layout: &Layout,
+        prefix: &str,
+    ) -> Result<bool> {
+        let folder = &prefix[..prefix.rfind('/').unwrap_or(0)];
+        if !self.may_be_hidden(layout, folder).await? {
+            return Ok(false);
         }
+        let (id, is_early) = (id_of(layout, prefix), layout.stage().await? < Stage::Switching);
+        match self.met_prefixes.get(&id) {
+            Some(Met::Imported) => return Ok(true),
+            Some(Met::Traced) if is_early => return Ok(false),
+            _ => {}
+        }
+        if self.is_doubtful(layout, prefix).await? || self.is_gone(layout, prefix).await? {
+            return Ok(false);
+        }
+        let kept = Vec::from_iter(self.hidden.keep_listed(layout, prefix).await?);
+        // The listing has then come from the legacy bucket, and the import will find the traces.
+        if layout.stage().await? < Stage::Switching {
+            self.met_prefixes.insert(id, Met::Traced);
+            return Ok(false);
+        }
+        let runs = Vec::from_iter(kept.chunk_by(|a, b| layout.prefix_of(a) == layout.prefix_of(b)));
+        let mut is_whole = true;
+        for keys in runs {
+            let portion = hold(|| layout.make(&keys[0])).await?;
+            if portion.keys.custody().await? < Custody::Frozen {
+                is_whole = false;
+                continue;
+            }
+            let keys = BTreeSet::from_iter(keys.iter().cloned());
+            self.importer.settle((layout, &portion), keys).await?;
+        }
+        if is_whole && !kept.is_empty() {
+            self.met_prefixes.insert(id, Met::Imported);
+        }
+        Ok(!kept.is_empty())
     }
-    Ok(false)
+
+    /// Whether a read of a key without a record would ask the legacy bucket for it.
+    pub(super) async fn may_be_hidden(&self, layout: &Layout, key: &str) -> Result<bool> {
+        let folders = folders_of(key);
+        if folders.is_empty() {
+            return Ok(false);
+        }
+        match layout.stage().await? {
+            Stage::Detached => return Ok(false),
+            stage if stage < Stage::Switching => {
+                return self.hidden.any_hides(layout, folders).await;
+            }
+            _ => {}
+        }
+        let mut unswitched = Vec::new();
+        for folder in &folders {
+            let is_switched = match layout.find(folder).await {
+                Ok(Some(it)) => it.keys.custody().await? >= Custody::Switched,
+                Ok(None) => true,
+                Err(Error::NotSwitched) => false,
+                Err(error) => return Err(error),
+            };
+            // A deletion here leaves the key there, so its tombstone counts.
+            if has_record(layout, folder).await? {
+                return Ok(true);
+            }
+            unswitched.extend((!is_switched).then_some(*folder));
+        }
+        let unknown = if self.may_have_markers(layout).await? { folders } else { unswitched };
+        self.hidden.any_hides(layout, unknown).await
+    }
+
+    /// No import sees a delete marker. Once the bucket is released, the operator has spoken of what those hide.
+    async fn may_have_markers(&self, layout: &Layout) -> Result<bool> {
+        let any = [Reason::Versioning, Reason::HiddenSettings].map(|it| Obstacle::new(it, ""));
+        let judged = self.waivers.apply(&layout.root.name.to_string(), any.into()).await;
+        Ok(!judged.map_err(crate::Error::from)?.waived.is_empty()
+            && !self.is_released(layout).await?)
+    }
+
+    /// Whether only the operator can say if this key was deleted.
+    async fn is_doubtful(&self, layout: &Layout, key: &str) -> Result<bool> {
+        let is_born_here = match layout.find(key).await {
+            Err(Error::NotSwitched) => false,
+            found => found?.is_none_or(|it| it.is_born_here),
+        };
+        Ok(is_born_here && may_lack_tombstones(&self.notes.metadata, layout).await?)
+    }
+
+    /// Whether the bucket has been released, and does not answer.
+    async fn is_gone(&self, layout: &Layout, prefix: &str) -> Result<bool> {
+        let selection = Selection { prefix, ..Selection::default() };
+        let page = self.legacy.server.list(&layout.bucket, selection, None, 2);
+        Ok(self.is_released(layout).await? && !matches!(timeout(PATIENCE, page).await, Ok(Ok(_))))
+    }
+
+    async fn is_released(&self, layout: &Layout) -> Result<bool> {
+        Ok(is_released(&self.notes.metadata, std::slice::from_ref(layout)).await?)
+    }
 }
 
 async fn has_record(layout: &Layout, key: &str) -> Result<bool> {

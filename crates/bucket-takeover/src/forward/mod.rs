@@ -8,6 +8,7 @@
 
 mod blocks;
 mod completions;
+mod conditions;
 mod listing;
 mod missed;
 mod notes;
@@ -20,12 +21,15 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use quick_cache::sync::Cache;
 use tessera_buckets::{
-    BodyPieces, Error, Forward, Found, Layout, ListingBounds, Pieces, Portion, Result, Upstream,
-    Write,
+    BodyPieces, Error, Forward, Found, Layout, ListingBounds, Pieces, Portion, Result, Stage,
+    Upstream, Write,
 };
+use tessera_chunking::Sha256;
 use tessera_keyspace::{Keyspace, Listed, Object, Selection, Upload};
 use tessera_metadata::Effects;
+use tessera_migration::Waivers;
 
 pub(crate) use self::blocks::Blocks;
 pub(crate) use self::notes::{ANY_ETAG, Notes};
@@ -34,6 +38,7 @@ use crate::hidden::HiddenKeys;
 use crate::import::Importer;
 use crate::legacy::{Error as LegacyError, Legacy};
 use crate::mend::Mender;
+use crate::{Obstacle, Reason};
 
 #[derive(Clone)]
 pub(crate) struct Gateway {
@@ -42,7 +47,9 @@ pub(crate) struct Gateway {
     pub(crate) hidden: Arc<HiddenKeys>,
     pub(crate) legacy: Legacy,
     pub(crate) mender: Arc<Mender>,
+    pub(crate) met_prefixes: Arc<Cache<Sha256, missed::Met>>,
     pub(crate) notes: Notes,
+    pub(crate) waivers: Arc<Waivers>,
     pub(crate) importer: Arc<Importer>,
 }
 
@@ -61,11 +68,28 @@ impl Upstream for Gateway {
     }
 
     async fn may_have(&self, layout: &Layout, key: &str) -> Result<bool> {
-        Ok(missed::may_be_hidden(layout, key).await? || self.has_there(layout, key).await?)
+        Ok(self.may_be_hidden(layout, key).await? || self.has_there(layout, key).await?)
     }
 
     async fn fetch_hidden(&self, layout: &Layout, key: &str) -> Result<bool> {
         Effects::ignoring(Box::pin(self.fetch_if_hidden(layout, key))).await
+    }
+
+    async fn fetch_hidden_under(&self, layout: &Layout, prefix: &str) -> Result<bool> {
+        Effects::ignoring(Box::pin(self.fetch_if_hidden_under(layout, prefix))).await
+    }
+
+    async fn tags(&self, layout: &Layout, key: &str) -> Result<Option<String>> {
+        let repository = layout.name_of(layout.prefix_of(key)).to_string();
+        let judged = self.waivers.apply(&repository, vec![Obstacle::new(Reason::Tags, "")]).await;
+        // While there is a way back, a waiver has given nothing up yet.
+        if judged.map_err(crate::Error::from)?.standing.is_empty()
+            && layout.stage().await? >= Stage::Switching
+        {
+            return Ok(None);
+        }
+        let tags = self.legacy.server.tags(&layout.bucket, key).await;
+        Ok(Some(tags.map_err(as_refusal_of_a_read)?).filter(|it| !it.is_empty()))
     }
 
     async fn read(

@@ -7,7 +7,7 @@
 //! Invariant (kept): the note of a write that has made a key goes only together with leaving a trace of
 //! that key. So the import asks for it even if no listing shows it.
 //!
-//! A timer decides when a sealed repository is frozen, and nothing else.
+//! A timer decides when a sealed repository is frozen, and when a note no longer holds back other writes.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,6 +22,7 @@ use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::RepositoryId;
 use tokio::time::{Instant, sleep};
 
+use super::conditions::Intent;
 use crate::marks::{Mark, Marks};
 
 /// Stands for the ETag of a copy of an object that came in parts, which only the server knows.
@@ -33,6 +34,8 @@ const LONGEST_POLL: Duration = Duration::from_millis(20);
 const LONGEST_FORWARD: Duration = Duration::from_secs(20);
 /// What follows the key: a zero, the mark of the object that the write would make, and its id.
 const TAIL_BYTES: usize = 17;
+/// How the id of a conditional write begins. The rest is random, as is all of any other.
+const CONDITIONAL: &[u8] = b"if?";
 
 /// Says that a write of a key may reach the legacy bucket at any time.
 #[derive(Serialize, Deserialize)]
@@ -62,7 +65,13 @@ impl Notes {
         write: &Write,
     ) -> Result<Option<Key<Note>>> {
         let place = keys.repository().key().with(key).with([0]);
-        let place = place.with(Mark::of(key, &etag_after(write)).0).with(random::<[u8; 8]>());
+        let mut id = random::<[u8; 8]>();
+        if Intent::of(write).is_conditional {
+            id[..CONDITIONAL.len()].copy_from_slice(CONDITIONAL);
+        } else if id.starts_with(CONDITIONAL) {
+            id[0] = 0;
+        }
+        let place = place.with(Mark::of(key, &etag_after(write)).0).with(id);
         let mut transaction = Transaction::new(place.partition());
         transaction.put(&place, &Note { at: Timestamp::now() });
         if let Write::Delete { .. } = write {
@@ -142,6 +151,26 @@ impl Notes {
         };
         let notes = self.metadata.scan_all(keys.repository().key::<Note>());
         Ok(notes.map_ok(|(place, _)| mark_of(place)).try_collect().await?)
+    }
+
+    /// The writes of a key, apart from that of our `own` note, whose requests may not have ended.
+    pub(super) async fn others_under_way(
+        &self,
+        keys: &Keyspace,
+        key: &str,
+        own: &Key<Note>,
+    ) -> Result<Vec<Intent>> {
+        let mut notes = self.metadata.scan_all(keys.repository().key::<Note>().with(key).with([0]));
+        let mut others = Vec::new();
+        while let Some((place, note)) = notes.try_next().await? {
+            if place != *own && note.value.at.age() <= LONGEST_FORWARD {
+                let tail = place.suffix().last_chunk::<16>().expect("made by `take`");
+                let (mark, id) = tail.split_at(size_of::<Mark>());
+                let is_deletion = mark == Mark::of(key, "").0;
+                others.push(Intent { is_conditional: id.starts_with(CONDITIONAL), is_deletion });
+            }
+        }
+        Ok(others)
     }
 
     /// Whether a key has a note.

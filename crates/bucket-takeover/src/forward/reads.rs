@@ -10,6 +10,7 @@ use tessera_runtime::fault;
 
 use super::Gateway;
 use crate::import::with_bytes_of;
+use crate::legacy::Described;
 
 /// What our records say of a key, at one instant.
 struct Standing {
@@ -49,6 +50,7 @@ impl Gateway {
                     object,
                     home: before.portion,
                     is_recorded: true,
+                    has_tags: false,
                 }));
             }
             if let Some(portion) = before.portion.as_ref().filter(|_| before.is_frozen)
@@ -59,7 +61,7 @@ impl Gateway {
                 before = Standing::read(layout, key).await?;
                 continue;
             }
-            let theirs = self.legacy.server.head(&layout.bucket, key).await?.map(|it| it.object);
+            let theirs = self.legacy.server.head(&layout.bucket, key).await?;
             if theirs.is_some() {
                 Effects::ignoring(Box::pin(self.hidden.after_read(layout, key))).await?;
             }
@@ -70,9 +72,12 @@ impl Gateway {
             };
             match &after.held {
                 Held::Unknown(copy) if after.is_frozen == before.is_frozen => {
-                    return Ok(theirs.map(|object| match with_bytes_of(&object, copy.as_ref()) {
-                        Some(object) => Found { object, home: after.portion, is_recorded: false },
-                        None => Found { object, home: None, is_recorded: false },
+                    return Ok(theirs.map(|Described { object, has_tags, .. }| {
+                        let (object, home) = match with_bytes_of(&object, copy.as_ref()) {
+                            Some(object) => (object, after.portion),
+                            None => (object, None),
+                        };
+                        Found { object, home, is_recorded: false, has_tags }
                     }));
                 }
                 // The switch may just have missed it, and the caller then fetches it.

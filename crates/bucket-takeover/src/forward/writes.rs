@@ -13,6 +13,7 @@ use tessera_metadata::{Effect, Effects, Transaction};
 use tessera_runtime::{ErrorKind, fault};
 
 use super::completions::is_made_of;
+use super::conditions::{Intent, as_unsent};
 use super::relay::Relay;
 use super::{Gateway, Notes};
 use crate::hidden::HiddenKeys;
@@ -52,31 +53,45 @@ impl Forwarding {
     }
 
     async fn send(&mut self) -> Result<String, LegacyError> {
-        let ([bucket, key], server) = (&self.place, &self.legacy.server);
-        let effect = Effect::begin();
-        let answer = match self.relay.take() {
-            Some(relay) => relay.finish().await,
-            None => server.write(bucket, key, &self.write, None).await,
+        let answer = match self.legacy.judge(&self.place, &self.write).await {
+            Ok(()) => self.send_judged().await,
+            Err(refusal) => Err(refusal),
         };
-        if !matches!(answer, Ok(_) | Err(LegacyError::NoAnswer(_))) {
-            effect.withdraw();
-        }
-        let is_gone =
-            matches!(&answer, Err(LegacyError::Refused { code, .. }) if code == "NoSuchUpload");
+        let ([bucket, key], server) = (&self.place, &self.legacy.server);
+        let Err(LegacyError::Refused { status, code }) = &answer else { return answer };
+        let is_gone = code == "NoSuchUpload";
         match &self.write {
             Write::Abort { .. } if is_gone => Ok(String::new()),
-            // An earlier request may have completed it, and have lost the answer.
-            Write::Complete { etag, headers, .. } if is_gone => {
+            // An earlier request may have completed it, and have lost the answer. Its object fails the condition.
+            Write::Complete { upload, etag, headers, .. } if matches!(status, 404 | 412) => {
+                if !is_gone && server.has_upload(bucket, key, upload).await.map_err(as_unsent)? {
+                    return answer;
+                }
                 match server.head(bucket, key).await {
                     Ok(Some(found)) if is_made_of(&found.object, etag, headers) => {
                         Ok(found.object.etag)
                     }
-                    Ok(_) => answer,
+                    Ok(_) => Err(LegacyError::Refused { status: 404, code: "NoSuchUpload".into() }),
                     Err(error) => Err(LegacyError::Unreachable(error.to_string())),
                 }
             }
             _ => answer,
         }
+    }
+
+    async fn send_judged(&mut self) -> Result<String, LegacyError> {
+        if Intent::of(&self.write).is_conditional {
+            fault::gate("bucket-write-judged").await;
+        }
+        let ([bucket, key], effect) = (&self.place, Effect::begin());
+        let answer = match self.relay.take() {
+            Some(relay) => relay.finish().await,
+            None => self.legacy.server.write(bucket, key, &self.write, None).await,
+        };
+        if !matches!(answer, Ok(_) | Err(LegacyError::NoAnswer(_))) {
+            effect.withdraw();
+        }
+        answer
     }
 
     /// What the client is told of a write that changed nothing.
@@ -111,7 +126,7 @@ impl Forward for Forwarding {
         // A trace is a key's record, but no client can see it.
         let is_hidden =
             made.is_some() && Effects::ignoring(Box::pin(hidden.before_write(layout, key))).await?;
-        let Some(note) = notes.take(keys, key, write).await? else {
+        let Some(note) = notes.take_in_turn(keys, key, write).await? else {
             return Ok(None);
         };
         fault::gate("bucket-write-noted").await;

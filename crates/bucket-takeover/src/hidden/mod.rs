@@ -1,9 +1,12 @@
 //! The keys that no listing shows: once it has a key `run`, MinIO lists nothing under `run/`.
+//! A delete marker does the same. Only a listing of an inner folder, such as `run/step-1/`, shows them.
 //!
 //! Invariant (kept): such a key has a trace before a write that hides it is sent, and before a client is
 //! told that it is there. So the import asks for it by name. It is also logged in the cells, for a restore.
 
 mod log;
+
+use std::collections::BTreeSet;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
@@ -49,21 +52,49 @@ impl HiddenKeys {
 
     /// Keeps a key that the legacy bucket has been seen to have, if it is hidden.
     pub(crate) async fn after_read(&self, layout: &Layout, key: &str) -> Result<()> {
-        let mut folders = folders_of(key);
-        folders.retain(|folder| self.plain_folders.get(&id_of(layout, folder)).is_none());
-        match self.any_is_a_key(layout, folders).await? {
-            true => self.keep_unless_recorded(layout, key).await,
+        match self.any_hides(layout, folders_of(key)).await? {
+            true => self.keep_unless_recorded(layout, &[key]).await,
             false => Ok(()),
         }
     }
 
-    pub(crate) async fn keep_unless_recorded(&self, layout: &Layout, key: &str) -> Result<()> {
+    /// Whether the legacy bucket has a key in the place of one of these folders, as far as a read must know.
+    pub(crate) async fn any_hides(&self, layout: &Layout, mut folders: Vec<&str>) -> Result<bool> {
+        folders.retain(|folder| self.plain_folders.get(&id_of(layout, folder)).is_none());
+        self.any_is_a_key(layout, folders).await
+    }
+
+    /// Keeps all the keys that the legacy bucket lists for a prefix, and returns them.
+    pub(crate) async fn keep_listed(
+        &self,
+        layout: &Layout,
+        prefix: &str,
+    ) -> Result<BTreeSet<String>> {
+        let selection = Selection { prefix, ..Selection::default() };
+        let entries = self.legacy.entries(&layout.bucket, selection, usize::MAX);
+        let pages = entries.try_chunks(Change::AT_ONCE).map_err(|error| Error::from(error.1));
+        let keep = |page: Vec<Listed>| async move {
+            let keys = Vec::from_iter(page.iter().map(|it| &*it.name));
+            self.keep_unless_recorded(layout, &keys).await?;
+            Ok(Vec::from_iter(page.into_iter().map(|it| it.name)))
+        };
+        let kept = pages.map_ok(keep).try_buffered(COMMITS_AT_ONCE).try_concat().await?;
+        Ok(BTreeSet::from_iter(kept))
+    }
+
+    pub(crate) async fn keep_unless_recorded(&self, layout: &Layout, keys: &[&str]) -> Result<()> {
         // A full disk fails no read.
         Reserve::open_to(async {
-            let place = KeyRecord::key(hold(|| layout.make(key)).await?.keys.repository(), key);
-            match self.store.metadata().get(&place).await? {
-                Some(_) => Ok(()),
-                None => self.keep(layout, &[key]).await,
+            let mut places = Vec::new();
+            for key in keys {
+                let repository = hold(|| layout.make(key)).await?.keys.repository();
+                places.push(KeyRecord::key(repository, key));
+            }
+            let records = self.store.metadata().get_many(&places).await?;
+            let lacking = keys.iter().zip(records).filter(|it| it.1.is_none()).map(|it| *it.0);
+            match &Vec::from_iter(lacking)[..] {
+                [] => Ok(()),
+                lacking => self.keep(layout, lacking).await,
             }
         })
         .await
@@ -76,7 +107,8 @@ impl HiddenKeys {
 
     async fn any_is_a_key(&self, layout: &Layout, folders: Vec<&str>) -> Result<bool> {
         for some in folders.chunks(FOLDERS_AT_ONCE) {
-            let asked = Vec::from_iter(some.iter().map(|it| self.legacy.has(&layout.bucket, it)));
+            let asked = some.iter().map(|it| self.legacy.has_versions(&layout.bucket, it));
+            let asked = Vec::from_iter(asked);
             if try_join_all(asked).await?.contains(&true) {
                 return Ok(true);
             }
@@ -104,7 +136,7 @@ impl HiddenKeys {
     }
 }
 
-fn id_of(layout: &Layout, folder: &str) -> Sha256 {
+pub(crate) fn id_of(layout: &Layout, folder: &str) -> Sha256 {
     Sha256::of(format!("{}/{folder}", layout.bucket).as_bytes())
 }
 

@@ -16,7 +16,7 @@ use tessera_buckets::{BodyPieces, Write};
 use tessera_keyspace::{Condition, Headers, Selection};
 use tokio::time::timeout;
 
-use super::wire::{self, Answer, Listing, Uploads, malformed, text};
+use super::wire::{self, Answer, Listing, Tagging, Uploads, malformed, text};
 use super::{Described, Download, Error, LegacyS3, Page, Result, is_dotted};
 use crate::{Obstacle, Reason};
 
@@ -42,6 +42,7 @@ const FEATURES: [(&str, &str, Reason, &str); 9] = [
 ];
 
 /// An access key, and the region to sign for.
+#[derive(Clone)]
 #[allow(missing_docs, reason = "these are S3's names")]
 pub struct Credentials {
     pub access_key_id: String,
@@ -154,10 +155,20 @@ impl HttpS3 {
         let builder =
             if address.starts_with("https:") { builder() } else { builder().tls_certs_only([]) };
         let client = builder.build().map_err(|error| Error::Unreachable(error.to_string()))?;
+        Ok(Self::of(client, address.trim_end_matches('/').into(), credentials, silence))
+    }
+
+    /// A client of the same server with another key.
+    pub fn with_key(&self, credentials: Credentials) -> Self {
+        let (client, address) = (self.client.clone(), self.address.clone());
+        Self::of(client, address, credentials, self.silence)
+    }
+
+    fn of(client: Client, address: String, credentials: Credentials, silence: Duration) -> Self {
         let Credentials { access_key_id: key_id, secret_access_key: secret_key, region } =
             credentials;
         let key = AwsCredential { key_id, secret_key, token: None };
-        Ok(Self { client, address: address.trim_end_matches('/').into(), key, region, silence })
+        Self { client, address, key, region, silence }
     }
 
     fn sign(
@@ -202,7 +213,10 @@ impl HttpS3 {
     /// The answer, if it is a success.
     async fn send(&self, request: Request<'_>) -> Result<Response> {
         let is_head = request.method == Method::HEAD;
-        let response = self.exchange(request).await?;
+        self.accept(self.exchange(request).await?, is_head).await
+    }
+
+    async fn accept(&self, response: Response, is_head: bool) -> Result<Response> {
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -272,6 +286,30 @@ impl LegacyS3 for HttpS3 {
         }
     }
 
+    async fn has_versions(&self, bucket: &str, key: &str) -> Result<bool> {
+        let response = self.exchange(Request::new(Method::HEAD, bucket, key)).await?;
+        if text(response.headers(), "x-amz-delete-marker") == Some("true") {
+            return Ok(true);
+        }
+        match self.accept(response, true).await {
+            Err(Error::Refused { status: 404, .. }) => {
+                Ok(self.get(bucket, key, None).await?.is_some())
+            }
+            found => found.map(|_| true),
+        }
+    }
+
+    async fn tags(&self, bucket: &str, key: &str) -> Result<String> {
+        let xml = match self.xml(Request::new(Method::GET, bucket, key).with("tagging", "")).await {
+            Err(Error::Refused { code, .. }) if code == "NoSuchKey" => return Err(Error::Changed),
+            xml => xml?,
+        };
+        let escape = |text: &str| utf8_percent_encode(text, IN_QUERY).to_string();
+        let tags = wire::parse::<Tagging>(&xml)?.tag_set.tag;
+        let pairs = tags.iter().map(|tag| format!("{}={}", escape(&tag.key), escape(&tag.value)));
+        Ok(Vec::from_iter(pairs).join("&"))
+    }
+
     async fn get(
         &self,
         bucket: &str,
@@ -328,6 +366,10 @@ impl LegacyS3 for HttpS3 {
         write: &Write,
         body: Option<(u64, BodyPieces)>,
     ) -> Result<String> {
+        // The server would take it for a request to make or delete the bucket.
+        if key.is_empty() {
+            return Err(Error::Refused { status: 400, code: "InvalidObjectName".into() });
+        }
         let mut request = Request::of_write(bucket, key, write);
         let md5 = || match write {
             Write::Put { digests, .. } | Write::Part { digests, .. } => {

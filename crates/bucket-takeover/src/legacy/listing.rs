@@ -1,5 +1,8 @@
 //! The legacy bucket's listings, as streams in the order of keys.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use futures::future::ready;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -35,6 +38,16 @@ impl Legacy {
 
     /// The root's keys, and each other repository's prefix, of those that begin with `prefix`.
     pub(crate) fn outline(&self, layout: &Layout, prefix: &str, after: &str) -> Entries {
+        self.outline_beside(layout, (prefix, after), Arc::default())
+    }
+
+    /// The same, but a folder that lies in one of these common prefixes is only named.
+    fn outline_beside(
+        &self,
+        layout: &Layout,
+        (prefix, after): (&str, &str),
+        folded: Arc<BTreeSet<String>>,
+    ) -> Entries {
         let selection = Selection { prefix, delimiter: "/", after };
         let begun =
             selection.common_prefix(after).map(|it| Ok(Listed { name: it.into(), item: None }));
@@ -44,8 +57,8 @@ impl Legacy {
         let [prefix, after] = [prefix, after].map(str::to_owned);
         let descend = move |entry: Listed| match entry.item {
             None if entry.name == prefix => stream::empty().boxed(),
-            None if layout.prefix_of(&entry.name).is_empty() => {
-                legacy.outline(&layout, &entry.name, &after)
+            None if layout.prefix_of(&entry.name).is_empty() && !lies_in(&entry.name, &folded) => {
+                legacy.outline_beside(&layout, (&entry.name, &after), folded.clone())
             }
             _ => stream::iter([Ok(entry)]).boxed(),
         };
@@ -57,12 +70,12 @@ impl Legacy {
         &self,
         (layout, portion): (&Layout, &Portion),
         selection: Selection<'_>,
-        ListingBounds { limit, until }: ListingBounds,
+        ListingBounds { limit, until, folded }: ListingBounds,
     ) -> Entries {
         let Selection { prefix, delimiter, after } = selection;
         let entries = if portion.prefix.is_empty() && layout.record.depth > 0 {
             let is_wanted = move |it: &Listed| until.as_ref().is_none_or(|until| it.name <= *until);
-            let outline = self.outline(layout, prefix, after);
+            let outline = self.outline_beside(layout, (prefix, after), folded);
             let outline = outline.try_take_while(move |it| ready(Ok(is_wanted(it))));
             outline.try_filter(|it| ready(it.item.is_some())).boxed()
         } else if prefix.len() >= portion.prefix.len() {
@@ -94,15 +107,19 @@ impl Legacy {
         &self,
         place: (&Layout, &Portion),
     ) -> BoxStream<'static, Result<(String, Object)>> {
-        let all = self.entries_of(
-            place,
-            Selection::default(),
-            ListingBounds { limit: usize::MAX, until: None },
-        );
+        let all = self.entries_of(place, Selection::default(), ListingBounds::first(usize::MAX));
         let as_key = |Listed { name, item }| match item {
             Some(object) => ready(Ok((name, object))),
             None => ready(Err(Error::NoAnswer(format!("it lists {name:?} as a folder")))),
         };
         all.and_then(as_key).boxed()
     }
+}
+
+/// No common prefix of a listing begins with another.
+fn lies_in(folder: &String, common_prefixes: &BTreeSet<String>) -> bool {
+    common_prefixes
+        .range::<String, _>(..=folder)
+        .next_back()
+        .is_some_and(|it| folder.starts_with(it))
 }

@@ -100,6 +100,12 @@ pub trait LegacyS3: Send + Sync {
     /// HEAD. `None` only if the server names the key as what is missing.
     async fn head(&self, bucket: &str, key: &str) -> Result<Option<Described>>;
 
+    /// Whether it has this key, or keeps versions of it under a delete marker.
+    async fn has_versions(&self, bucket: &str, key: &str) -> Result<bool>;
+
+    /// A key's tags, as the header `x-amz-tagging` spells them.
+    async fn tags(&self, bucket: &str, key: &str) -> Result<String>;
+
     /// GET, of a range that is not empty or of everything. `None` only if the server names the
     /// key as what is missing.
     async fn get(
@@ -160,10 +166,19 @@ impl Legacy {
 
     /// Whether the server shows this key.
     pub(crate) async fn has(&self, bucket: &str, key: &str) -> Result<bool> {
-        match self.server.head(bucket, key).await {
-            Err(Error::Refused { status: 400 | 403, .. } | Error::DottedKey) => Ok(false),
-            found => Ok(found?.is_some()),
-        }
+        is_shown(self.server.head(bucket, key).await.map(|it| it.is_some()))
+    }
+
+    /// Whether it shows this key, or a delete marker in its place.
+    pub(crate) async fn has_versions(&self, bucket: &str, key: &str) -> Result<bool> {
+        is_shown(self.server.has_versions(bucket, key).await)
+    }
+}
+
+fn is_shown(answer: Result<bool>) -> Result<bool> {
+    match answer {
+        Err(Error::Refused { status: 400 | 403, .. } | Error::DottedKey) => Ok(false),
+        answer => answer,
     }
 }
 

@@ -176,6 +176,14 @@ mod tests {
             unreachable!()
         }
 
+        async fn has_versions(&self, _: &str, _: &str) -> Result<bool> {
+            unreachable!()
+        }
+
+        async fn tags(&self, _: &str, _: &str) -> Result<String> {
+            unreachable!()
+        }
+
         async fn get(
             &self,
             _: &str,

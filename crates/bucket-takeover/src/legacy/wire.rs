@@ -64,6 +64,27 @@ pub(super) struct OpenUpload {
     pub(super) upload_id: String,
 }
 
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(super) struct Tagging {
+    pub(super) tag_set: TagSet,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(super) struct TagSet {
+    #[serde(default)]
+    pub(super) tag: Vec<Tag>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(super) struct Tag {
+    pub(super) key: String,
+    #[serde(default)]
+    pub(super) value: String,
+}
+
 pub(super) fn malformed(what: impl ToString) -> Error {
     Error::NoAnswer(what.to_string())
 }

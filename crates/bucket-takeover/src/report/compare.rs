@@ -270,9 +270,15 @@ impl Comparison<'_> {
                     Err(error) => return Err(error.into()),
                 }
             }
-            (Some(theirs), trace) => {
-                let how = if trace.is_some() { ONLY_THERE } else { known.only_there };
-                self.object((&key, theirs), Reason::DirectWrite, how).await?
+            (Some(theirs), None) => {
+                self.object((&key, theirs), Reason::DirectWrite, known.only_there).await?
+            }
+            // A gateway has met it, or the operator has named it, so no waiver gives it up.
+            (Some(theirs), Some(_trace)) => {
+                match self.object((&key, theirs), Reason::DirectWrite, ONLY_THERE).await? {
+                    Outcome::Blocked(_, problem) => Outcome::Problem(problem),
+                    outcome => outcome,
+                }
             }
             (None, Some(KeyRecord(_, Provenance::Copied)))
                 if known.is_switched && !is_dotted(&key) =>
@@ -282,7 +288,7 @@ impl Comparison<'_> {
                         Outcome::Blocked(Reason::UnreadableKey, format!("{key:?} {LEFT_BEHIND}"))
                     }
                     theirs => theirs?.map_or(Outcome::Fine, |_| {
-                        Outcome::Blocked(Reason::DirectWrite, format!("{key:?} {ONLY_THERE}"))
+                        Outcome::Problem(format!("{key:?} {ONLY_THERE}"))
                     }),
                 }
             }

@@ -18,8 +18,9 @@ use crate::hidden::HiddenKeys;
 use crate::legacy::Legacy;
 use crate::{Error, Obstacle, Reason, Result};
 
-const KEYS: &str = "MinIO lists no key such as `run/model.bin` while it has a key `run`. Find them on \
-    its disk, as docs/migrate/bucket.md shows, and give them to `tessera migrate verify --inventory`";
+const KEYS: &str = "MinIO lists no key such as `run/model.bin` while it has a key `run`, or versions \
+    of a deleted one. Find them on its disk, as docs/migrate/bucket.md shows, and give them to \
+    `tessera migrate verify --inventory`";
 const UPLOADS: &str = "MinIO lists no upload that was opened before its last restart, or on another \
     of its nodes. Complete there any that was opened directly, and run `tessera migrate start`";
 
@@ -100,6 +101,8 @@ impl Unseen {
         }
         match self.legacy.has(&layout.bucket, key).await? {
             true => Ok(Some(key)),
+            // The disk also shows a key that has been deleted in a bucket that keeps versions.
+            false if self.legacy.has_versions(&layout.bucket, key).await? => Ok(None),
             false => Err(Error::Refused(format!(
                 "the legacy bucket {} has no key {key:?}. If the inventory spells it wrongly, read it \
                  through a gateway. Then remove its line",

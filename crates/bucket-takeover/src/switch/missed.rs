@@ -29,15 +29,15 @@ impl Switcher {
             && !is_released(metadata, std::slice::from_ref(layout)).await?)
     }
 
-    /// Imports what a switched repository lacks, unless the operator has given that up.
+    /// Imports what a switched repository lacks. A waiver of direct writes gives up no key that has a trace.
     pub(super) async fn fetch_missed(&self, place: Place<'_>) -> Result<()> {
         let name = place.1.name.to_string();
-        if self.waivers.get(&name, Reason::DirectWrite).await?.is_some()
-            || hold(|| place.1.keys.custody()).await? == Custody::Detached
-        {
+        if hold(|| place.1.keys.custody()).await? == Custody::Detached {
             return Ok(());
         }
-        if place.1.is_born_here && may_lack_tombstones(&self.notes.metadata, place.0).await? {
+        if self.waivers.get(&name, Reason::DirectWrite).await?.is_some()
+            || place.1.is_born_here && may_lack_tombstones(&self.notes.metadata, place.0).await?
+        {
             return self.import_traced(place).await;
         }
         self.import_all(place, &Progress::default()).await

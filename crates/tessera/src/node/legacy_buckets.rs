@@ -18,6 +18,7 @@ use tessera_store::Store;
 
 use super::engines::{log_wait, until_answered};
 use super::legacy::jobs;
+use super::replaced_keys::ReplacedKeys;
 use crate::exit::failure;
 use crate::settings::{Migration, secret};
 
@@ -38,7 +39,7 @@ pub(super) async fn keep_detaching(
 pub(super) struct LegacyBuckets {
     server: Arc<HttpS3>,
     settings: Settings,
-    key: [String; 2],
+    credentials: Credentials,
 }
 
 #[tessera_runtime::boxed]
@@ -68,11 +69,11 @@ impl LegacyBuckets {
             ));
         };
         let credentials = Credentials {
-            access_key_id: id.clone(),
-            secret_access_key: secret.clone(),
+            access_key_id: id,
+            secret_access_key: secret,
             region: given.legacy_region.clone(),
         };
-        let server = HttpS3::new(url.as_str(), credentials, given.legacy_timeout);
+        let server = HttpS3::new(url.as_str(), credentials.clone(), given.legacy_timeout);
         let server = Arc::new(server.map_err(|error| invalid(&error.to_string()))?);
         let settings = Settings {
             address: url.to_string(),
@@ -82,24 +83,36 @@ impl LegacyBuckets {
             lease: given.migration_lease,
             seal_patience: given.seal_patience,
         };
-        Ok(Some(Self { server, settings, key: [id, secret] }))
+        Ok(Some(Self { server, settings, credentials }))
     }
 
-    /// All of a node's buckets, with these among them, and their takeover.
+    /// All of a node's buckets, with these among them, their takeover, and the job of ending earlier keys.
     pub(super) async fn attach(
         self,
         (hub, store, accounts): (Hub, Store, tessera_accounts::Accounts),
-    ) -> Result<(Buckets, BucketTakeover)> {
-        let (owner, [id, secret]) = (self.settings.owner.clone(), &self.key);
-        let unattached =
-            Unattached::new(store.clone(), hub.catalog().clone(), self.server, self.settings);
-        let buckets = Buckets::new(hub, store, accounts, Some(unattached.upstream()));
+    ) -> Result<(Buckets, BucketTakeover, ReplacedKeys)> {
+        let Self { server, settings, credentials: present } = self;
+        let (owner, given) = (settings.owner.clone(), settings.buckets.clone());
+        let (id, secret) = (&present.access_key_id, &present.secret_access_key);
+        let catalog = hub.catalog().clone();
+        let unattached = Unattached::new(store.clone(), catalog.clone(), server.clone(), settings);
+        let buckets =
+            Buckets::new(hub, store.clone(), accounts.clone(), Some(unattached.upstream()));
         let attach = || async {
             let takeover = unattached.attach(&buckets).await?;
             buckets.adopt_key(&owner, id, secret).await.map_err(Error::from)?;
             Ok::<_, AdminError>(takeover)
         };
         let takeover = until_answered(log_wait, attach).await?;
-        Ok((buckets, takeover))
+        let replaced = ReplacedKeys {
+            buckets: buckets.clone(),
+            store,
+            catalog,
+            accounts,
+            server,
+            given,
+            present,
+        };
+        Ok((buckets, takeover, replaced))
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
-use axum::http::header::{CACHE_CONTROL, CONTENT_LENGTH};
+use axum::http::header::{CACHE_CONTROL, CONTENT_LENGTH, VARY};
 use axum::http::{HeaderValue, Request};
 use axum::response::Response;
 use futures::{FutureExt, TryFutureExt};
@@ -208,9 +208,12 @@ impl Connection {
 }
 
 /// A caching proxy may keep a reply that has no `Cache-Control`, and give it to another user or after
-/// a later write. So a reply may be cached only if its route says so.
+/// a later write. So a reply may be cached only if its route says so. `Vary: *` forbids it too.
 fn forbid_caching_by_default(mut response: Response) -> Response {
-    response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    let headers = response.headers_mut();
+    if headers.get(VARY).is_none_or(|it| it != "*") {
+        headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    }
     response
 }
 

@@ -20,6 +20,7 @@ mod process;
 mod rates;
 mod readings;
 mod replaced;
+mod replaced_keys;
 mod services;
 mod slow_requests;
 mod starting;

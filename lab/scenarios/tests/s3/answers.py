@@ -155,3 +155,11 @@ def only_a_urls_checksum_of_no_bytes_is_passed_over():
     assert signed("PUT", "/key?x-amz-checksum-crc32=AAAAAQ%3D%3D", b"second")[0] == 400
     assert signed("PUT", "/key", b"third", {"x-amz-checksum-crc32": "AAAAAA=="})[0] == 400
     assert get("key") == b"first"
+
+
+def an_object_gains_no_cache_control():
+    etag = put("key", b"bytes")["ETag"]
+    for method, condition in (("GET", {}), ("HEAD", {}), ("GET", {"If-None-Match": etag})):
+        headers = signed(method, "/key", headers=condition)[1]
+        assert (headers["Cache-Control"], headers["Vary"]) == (None, "*"), headers
+    assert signed("GET", "/absent")[1]["Cache-Control"] == "no-store"

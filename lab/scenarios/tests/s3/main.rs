@@ -165,6 +165,7 @@ python_tests! {
         ordinary_headers_are_kept_as_they_came,
         a_malformed_date_is_no_condition,
         a_304_says_how_the_object_may_be_cached,
+        an_object_gains_no_cache_control,
         a_hash_in_a_presigned_url_is_checked,
         the_first_version_of_listings_escapes_its_prefix,
         a_batch_deletes_the_keys_that_it_quotes,

@@ -341,3 +341,48 @@ def verify_names_the_tags_of_a_hidden_key():
     assert '"run/model" has tags' in failing("migrate", "verify")
     tessera("migrate", "waive", ROOT, "tags")
     finish()
+
+
+def a_waiver_of_direct_writes_gives_up_no_named_key():
+    fill(["run/model.bin"])
+    fill(["run"])
+    switch()
+    fill(["probe"])
+    tessera("migrate", "waive", ROOT, "direct-write")
+    Path("keys.txt").write_text(f"{BUCKET}/\n{BUCKET}/run/model.bin")
+    assert "would fetch it" in failing("migrate", "verify", "--inventory", "keys.txt")
+    finish()
+    assert keys() == ["run", "run/model.bin"]
+
+
+def keys_under_a_delete_marker_are_kept():
+    legacy.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Enabled"})
+    fill(["run"])
+    legacy.delete_object(**at("run"))
+    fill(["run/before", "run/after", "run/inner/listed"])
+    assert keys_there() == [] and get("run/before") == b"old"
+    tessera("migrate", "waive", ROOT, "versioning")
+    switch()
+    assert keys() == ["run/before"]
+    assert get("run/after") == b"old" and under("run/inner/") == ["run/inner/listed"]
+    finish()
+    assert keys() == ["run/after", "run/before", "run/inner/listed"]
+
+
+def under(prefix, **options):
+    page = s3.list_objects_v2(Bucket=BUCKET, Prefix=prefix, **options)
+    return [it["Key"] for it in page.get("Contents", [])] + [it["Prefix"] for it in page.get("CommonPrefixes", [])]
+
+
+def inner_folders_of_a_key_are_listed():
+    fill([f"run/{it}/in/{name}" for it in ("before", "during", "after") for name in "ab"])
+    fill(["run"])
+    assert under("run/before/", Delimiter="/") == ["run/before/in/"]
+    with stopped_at("bucket-before-switch"):
+        assert under("run/during/") == ["run/during/in/a", "run/during/in/b"]
+    tessera("migrate", "wait")
+    assert "run/before/in/b" in keys() and under("run/during/", Delimiter="/") == ["run/during/in/"]
+    s3.delete_object(**at("run/after/in/a"))
+    assert under("run/after/") == ["run/after/in/b"]
+    finish()
+    assert len(keys()) == 6

@@ -78,4 +78,9 @@ def put_a_whole_pack():
 def be_refused_as_gitea():
     with refused("OperationAborted"):
         gitea = client(user_agent="MinIO (linux; amd64) minio-go/v7.0.95")
+        gitea.meta.events.register("after-call", require_a_new_connection)
         gitea.put_object(**at("key"), Body=noise(1, 60 * MIB))
+
+
+def require_a_new_connection(http_response, **_):
+    assert http_response.headers.get("Connection") == "close"

@@ -101,6 +101,27 @@ async fn a_node_needs_the_buckets_settings_until_it_is_verified() -> Result<()> 
     without().await?.call("taking_over", "find_both_sides_served").await
 }
 
+#[tokio::test]
+async fn a_legacy_key_that_has_been_replaced_ends() -> Result<()> {
+    let (mut minio, mut site) = in_front_of_minio(0).await?;
+    site.call("steps", "write_three_keys").await?;
+    let key = ["second-key", "second-secret"];
+    minio.process.kill();
+    let launch = Minio::launch(minio.address, site.home.path(), site.home.path().join("log"))?;
+    let launch = launch.env("MINIO_ROOT_USER", key[0]).env("MINIO_ROOT_PASSWORD", key[1]);
+    let _minio = launch.arg(minio.data()).start().await?;
+    let options = Node::options().beside(&site.node).legacy_s3(&minio.url, "weights:0");
+    let options = options.env("TESSERA_LEGACY_ACCESS_KEY_ID", key[0]);
+    let second = Site::with(options.env("TESSERA_LEGACY_SECRET_ACCESS_KEY", key[1])).await?;
+    site.endpoint = second.endpoint.clone();
+    let is_refused = async || {
+        let refusal = site.call("site_under_test", "keys").await.err();
+        Ok(refusal.is_some_and(|it| it.to_string().contains("InvalidAccessKeyId")))
+    };
+    lab_scenarios::eventually("the first key is refused", is_refused).await?;
+    Site { key: key.map(String::from), ..second }.call("site_under_test", "keys").await
+}
+
 /// What release 0.4 stores of a legacy bucket.
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Attached(Vec<String>, Vec<(String, String)>, bool, bool);
@@ -407,6 +428,15 @@ python_tests! {
     a_start_undoes_no_deletion_of_a_batch: missed_keys.a_batch_deletes_missed_keys_for_good at 1,
     keys_that_a_forwarded_write_hides_are_kept: missed_keys.hidden_keys_are_kept at 2,
     so_are_those_that_a_key_with_a_leading_slash_hides: missed_keys.a_leading_slash_hides_no_key at 0,
+    a_waiver_of_direct_writes_gives_up_no_named_key: missed_keys.a_waiver_of_direct_writes_gives_up_no_named_key at 0,
+    keys_under_a_delete_marker_are_kept: missed_keys.keys_under_a_delete_marker_are_kept at 0,
+    inner_folders_of_a_key_are_listed_with_one_repository: missed_keys.inner_folders_of_a_key_are_listed at 0,
+    inner_folders_of_a_key_are_listed_at_depth_three: missed_keys.inner_folders_of_a_key_are_listed at 3,
+    conditions_that_minio_ignores_are_judged: before_the_freeze.conditions_are_judged at 0,
+    no_write_comes_between_a_judgement_and_its_deletion:
+        before_the_freeze.no_write_comes_between_a_judgement_and_its_deletion at 0,
+    copies_keep_their_tags_or_are_refused: before_the_freeze.copies_keep_their_tags at 0,
+    a_batch_goes_on_past_a_refused_key: before_the_freeze.a_batch_goes_on_past_a_refused_key at 0,
     a_condition_finds_a_hidden_key: missed_keys.conditions_find_hidden_keys at 2,
     verify_names_the_tags_of_a_hidden_key: missed_keys.verify_names_the_tags_of_a_hidden_key at 0,
     a_block_holds_before_the_import: legacy_answers.blocks_hold_for_keys_that_are_only_there at 0,

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Result, ensure};
 use lab_cluster::{Minio, Node};
+use tessera_catalog::RepositoryName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -19,6 +20,8 @@ enum Treatment {
     Encrypted,
     /// Its answer has an ETag that is no MD5, as under a KMS key.
     OpaqueEtag,
+    /// It takes effect, and its answer is lost.
+    Unanswered,
 }
 
 /// It is given the start of each request.
@@ -26,6 +29,12 @@ type Rule = Arc<dyn Fn(&str) -> Treatment + Send + Sync>;
 
 /// A site whose node, unlike its scripts, reaches MinIO through the proxy.
 async fn start(rule: Rule) -> Result<(Minio, Site)> {
+    let (minio, site) = start_empty(rule, "weights:1").await?;
+    site.call("legacy_answers", "put_three_keys").await?;
+    Ok((minio, site))
+}
+
+async fn start_empty(rule: Rule, bucket: &str) -> Result<(Minio, Site)> {
     let (mut minio, listener) =
         (Minio::start(&["weights"]).await?, TcpListener::bind("127.0.0.1:0").await?);
     let direct = std::mem::replace(&mut minio.url, format!("http://{}", listener.local_addr()?));
@@ -35,10 +44,8 @@ async fn start(rule: Rule) -> Result<(Minio, Site)> {
             tokio::spawn(serve(client, address.clone(), rule.clone()));
         }
     });
-    let site = Site::in_front_of(&minio, "weights:1", Node::options()).await?;
-    let site = Site { legacy_url: Some(direct), ..site };
-    site.call("legacy_answers", "put_three_keys").await?;
-    Ok((minio, site))
+    let site = Site::in_front_of(&minio, bucket, Node::options()).await?;
+    Ok((minio, Site { legacy_url: Some(direct), ..site }))
 }
 
 async fn read_head(stream: &mut (impl AsyncReadExt + Unpin)) -> Result<String> {
@@ -65,6 +72,9 @@ async fn serve(mut client: TcpStream, address: String, rule: Rule) -> Result<()>
     to_server.write_all(with(&request, "connection: close").as_bytes()).await?;
     tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_server).await });
     let mut answer = read_head(&mut from_server).await?;
+    if let Treatment::Unanswered = treatment {
+        return Ok(());
+    }
     if let Treatment::Encrypted = treatment {
         answer = with(&answer, "x-amz-server-side-encryption: aws:kms");
     }
@@ -158,4 +168,35 @@ async fn a_forwarded_write_is_counted_whatever_its_etag() -> Result<()> {
     };
     let (_minio, site) = start(Arc::new(rule)).await?;
     site.call("legacy_answers", "a_write_with_an_opaque_etag_is_counted").await
+}
+
+#[tokio::test]
+async fn a_conditional_completion_whose_answer_was_lost_can_be_repeated() -> Result<()> {
+    let is_first = AtomicBool::new(true);
+    let rule = move |request: &str| match request.starts_with("POST /weights/d/won?uploadId")
+        && is_first.swap(false, SeqCst)
+    {
+        true => Treatment::Unanswered,
+        false => Treatment::Passed,
+    };
+    let (_minio, site) = start(Arc::new(rule)).await?;
+    site.call("before_the_freeze", "a_conditional_completion_is_repeated").await
+}
+
+#[tokio::test]
+async fn a_listing_looks_into_no_top_folder_that_it_shows_already() -> Result<()> {
+    let is_staged = Arc::new(AtomicBool::new(false));
+    let is_now = is_staged.clone();
+    let rule = move |request: &str| match request.contains("prefix=owner19%2F&") {
+        true if is_now.load(SeqCst) => Treatment::Refused(403, "AccessDenied"),
+        _ => Treatment::Passed,
+    };
+    let (_minio, site) = start_empty(Arc::new(rule), "weights:2").await?;
+    site.call("before_the_freeze", "fill_many_top_folders").await?;
+    let first = RepositoryName::of_bucket("legacy", "weights")?.of_prefix("owner00/model/");
+    for verb in ["start", "wait"] {
+        site.node.operator.run(&["migrate", verb, "--repository", &first.to_string()]).await?;
+    }
+    is_staged.store(true, SeqCst);
+    site.call("before_the_freeze", "list_the_top_folders").await
 }

@@ -113,7 +113,9 @@ impl Plot {
             let bucket = gateway.buckets.open(requester, BUCKET, Access::Write).await?;
             match chance(0.5) {
                 true => bucket.delete_key(key, &Condition::None).await,
-                false => bucket.delete_keys([key].into()).await,
+                false => {
+                    bucket.delete_keys([key].into()).await?.pop().map_or(Ok(()), |it| Err(it.1))
+                }
             }
         };
         self.write((gateway, "deletions"), (key, &Condition::None, None), delete).await;
@@ -125,7 +127,7 @@ impl Plot {
             (self.new_version(etag_of(bytes)), source(from, Some(etag_of(bytes))));
         let copy = async |requester: &Requester| {
             let bucket = gateway.buckets.open(requester, BUCKET, Access::Write).await?;
-            bucket.copy(&source, (key, &Condition::None), (Some(headers), None)).await
+            bucket.copy(&source, (key, &Condition::None), (Some(headers), None), true).await
         };
         let condition =
             if from == key { Condition::Present(Some(etag_of(bytes))) } else { Condition::None };

@@ -187,6 +187,14 @@ impl LegacyS3 for Link {
         self.ask_bucket((Kind::Read("head", b"legacy"), key), head).await
     }
 
+    async fn has_versions(&self, bucket: &str, key: &str) -> Result<bool> {
+        Ok(self.head(bucket, key).await?.is_some())
+    }
+
+    async fn tags(&self, _: &str, _: &str) -> Result<String> {
+        unreachable!("no object is described as having any")
+    }
+
     async fn get(
         &self,
         _: &str,

@@ -23,9 +23,12 @@ impl Wiring<'_> {
         let (settings, metadata) = (self.settings, store.metadata());
         let (buckets, bucket_takeover) = match LegacyBuckets::configured(&settings.migration)? {
             Some(legacy) => {
-                let attached =
+                let (buckets, takeover, replaced_keys) =
                     legacy.attach((hub.clone(), store.clone(), accounts.clone())).await?;
-                (attached.0, Some(attached.1))
+                if self.is_worker {
+                    self.workers.spawn(replaced_keys.end_them());
+                }
+                (buckets, Some(takeover))
             }
             None => (Buckets::new(hub.clone(), store.clone(), accounts.clone(), None), None),
         };
