@@ -27,12 +27,13 @@ const TUNING: &[&str] = &[
     // A member answers no read while it syncs its database, so the members do that in turn (`sync_turns.rs`).
     "--backend-batch-limit=10000",
     "--backend-batch-interval=10m",
-    // All three compact at once, and each syncs after this many keys.
-    "--experimental-compaction-batch-limit=10000",
     "--grpc-keepalive-min-time=1s",
     "--logger=zap",
     "--log-level=warn",
 ];
+
+/// All three compact at once, and each syncs after this many keys.
+const COMPACTION_BATCH_KEYS: u32 = 10_000;
 
 const STOP_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -93,10 +94,18 @@ pub(crate) enum Cause {
 
 impl Daemon {
     /// A member that founds its group is given the sum of the three guards' `lots`.
-    pub(crate) fn start(guard: &Guard, membership: &Membership, lots: Option<u64>) -> Result<Self> {
+    pub(crate) async fn start(
+        guard: &Guard,
+        membership: &Membership,
+        lots: Option<u64>,
+    ) -> Result<Self> {
         guard.disk.prepare()?;
+        let cannot_run = || Error::io(format!("run {}", guard.etcd.display()));
+        let version = Command::new(&guard.etcd).arg("--version").kill_on_drop(true).output().await;
+        let version = version.map_err(cannot_run())?.stdout;
         let mut command = Command::new(&guard.etcd);
-        command.args(flags(guard, membership, lots)?).args(TUNING).args(&guard.flags);
+        command.args(flags(guard, membership, lots)?).args(TUNING);
+        command.arg(compaction_flag(&String::from_utf8_lossy(&version))).args(&guard.flags);
         command.arg(Quota::from_flags(&guard.flags)?.etcd_flag());
         command.stdin(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
         let before_exec = || Ok(set_parent_process_death_signal(Some(Signal::KILL))?);
@@ -109,7 +118,7 @@ impl Daemon {
             true => command.spawn(),
             false => stop_at_rename::spawn(command, guard.disk.database_folder()),
         };
-        let mut child = spawned.map_err(Error::io(format!("run {}", guard.etcd.display())))?;
+        let mut child = spawned.map_err(cannot_run())?;
         let log = BufReader::new(child.stderr.take().expect("it is piped"));
         Ok(Self { child, log })
     }
@@ -160,6 +169,14 @@ impl Daemon {
     }
 }
 
+/// For the etcd that says this of its `version`. From 3.7 on, it has no experimental flags.
+fn compaction_flag(version: &str) -> String {
+    let numbers =
+        version.split(|it: char| !it.is_ascii_digit()).filter_map(|it| it.parse::<u32>().ok());
+    let prefix = if numbers.take(2).ge([3, 7]) { "" } else { "experimental-" };
+    format!("--{prefix}compaction-batch-limit={COMPACTION_BATCH_KEYS}")
+}
+
 fn flags(guard: &Guard, membership: &Membership, lots: Option<u64>) -> Result<Vec<String>> {
     let (me, others) = (&membership.me, membership.others());
     let members =
@@ -192,4 +209,20 @@ fn flags(guard: &Guard, membership: &Membership, lots: Option<u64>) -> Result<Ve
         }
     }
     Ok(flags)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_release_gets_the_flag_by_a_name_that_it_knows() {
+        let flag = |number| compaction_flag(&format!("etcd Version: {number}\nGit SHA: 9f3\n"));
+        for number in ["3.4.23", "3.6.14"] {
+            assert_eq!(flag(number), "--experimental-compaction-batch-limit=10000");
+        }
+        for number in ["3.7.0-rc.0", "3.10.1", "4.0.0"] {
+            assert_eq!(flag(number), "--compaction-batch-limit=10000");
+        }
+    }
 }

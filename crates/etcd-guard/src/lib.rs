@@ -283,7 +283,7 @@ impl Guard {
         fault::gate("guard.start").await;
         info!(?ground, ?log_end, "starting etcd");
         let known = received_database::already_there(&self.disk.database_folder());
-        Ok((Daemon::start(self, membership, lots)?, ground, origin, known))
+        Ok((Daemon::start(self, membership, lots).await?, ground, origin, known))
     }
 
     /// `None` if the disk is foreign.
