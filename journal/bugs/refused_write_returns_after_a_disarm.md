@@ -17,8 +17,19 @@ These steps show it on one bare etcd 3.4.23, with `--backend-batch-interval=10m`
 With another sync before the kill, it is sound. It is also sound without the deletion, since it then replays the alarm too. Our first try lacked that step, and showed nothing.
 That the failed run took this course is inferred from the times in its node's log. The members' logs were not kept.
 
-**Fix.** None in the product. The guards have every member sync within about three seconds, which ends the danger once a key has changed. The manual now says to restart no member until then, and lists the crash as a known issue.
-The test has each member sync before it kills any.
+**Fix.** A node that etcd refuses puts a mark, in a nested put, which the alarm overlooks. That is a change of a key, so no earlier entry is replayed. Every write that the alarm would refuse requires the mark's absence, so a later one does nothing when it is replayed.
+A write that the mark turns away, and not etcd, shows that the alarm has ended. Its node deletes the mark, and takes the outcome for unknown, since that is one member's word. The code is `metadata/src/etcd/alarm.rs`, and the model `alarm.pml`.
 
-**Left.** Two members that crash in those seconds agree with each other, and may judge later commits' conditions differently from the first time. The guard keeps etcd's alarm rare, by marking a group as full a fifth below etcd's own quota.
-A full fix would make every batch conditional on that mark, and keep the mark until the alarm has gone. A refused batch would then do nothing when it is replayed. We did not try later releases of etcd.
+**What did not do.**
+
+- At first the manual only said to restart no member for ten seconds, and the test had each member sync before it killed any. The test is now as it was.
+- A change of a key after each refusal, with no condition, leaves the last refusals before the alarm's end. Under load there are always some.
+- With nested puts only, etcd 3.4 would refuse nothing, but its own quota would no longer stand behind the guard's.
+
+**Tests.** `a_write_that_an_alarm_refused_does_not_return_after_a_crash`, and `health_reports_a_group_at_its_quota_until_the_quota_is_raised`.
+The script of this name used `etcdctl` on a bare member, so no change of ours could make it hold. The first test replaces it: it takes the same steps, with the writes made by our engine.
+
+**Cost.** Each refusal takes one more entry of the log, and the first batches after an alarm are sent twice.
+
+**Left.** The danger remains if the alarm ends between its very first refusal and the mark, which is one round trip, or if that node dies then and nothing else is written until the alarm's end.
+It also remains for the writes of a node of 0.4, and for an operator's own `etcdctl put`. We did not try later releases of etcd.

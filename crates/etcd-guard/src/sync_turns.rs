@@ -29,20 +29,21 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// How often followers sync while there are few writes. The leader does in every round, since the quota goes by its size.
 const QUIET_INTERVAL: Duration = Duration::from_secs(3);
 
-/// A member that is silent for longer loses its turn.
+/// A round waits this long for a member's status. One that comes later counts in the next round.
 const STATUS_PATIENCE: Duration = Duration::from_millis(100);
 const SYNC_PATIENCE: Duration = Duration::from_secs(10);
 
-/// A buffer that has grown shrinks only at a sync with nothing to write. So in one round of this many,
-/// a sync that was quick is repeated at once.
-const ROUNDS_BETWEEN_SHRINKS: u64 = 16;
-const QUICK_SYNC: Duration = Duration::from_millis(20);
+/// A buffer that has grown shrinks only if it is asked to, and not always then. So that is asked for in
+/// this many turns from one that came late, and now and then for the sake of large entries.
+const SHRINKS_AFTER_A_LATE_TURN: u32 = 3;
+const ENTRIES_OF_A_LATE_TURN: u64 = 64;
+const TURNS_BETWEEN_SHRINKS: u32 = 16;
 
 /// What a round needs of a member.
 trait Taker {
     /// How much of the log it has applied, and whether it leads.
     async fn look(&self) -> Option<(u64, bool)>;
-    async fn sync(&self);
+    async fn sync(&self, shrinks: bool);
 }
 
 impl Taker for (&Member, Syncer) {
@@ -50,9 +51,41 @@ impl Taker for (&Member, Syncer) {
         status(self.0).await.ok().map(|it| (it.raft_applied_index, it.is_leader()))
     }
 
-    async fn sync(&self) {
+    async fn sync(&self, shrinks: bool) {
         // If it fails, the next round tries again.
-        let _ = timeout(SYNC_PATIENCE, self.1.sync(SYNC_PATIENCE)).await;
+        let _ = match shrinks {
+            true => timeout(SYNC_PATIENCE, self.1.sync_and_shrink(SYNC_PATIENCE)).await,
+            false => timeout(SYNC_PATIENCE, self.1.sync(SYNC_PATIENCE)).await,
+        };
+    }
+}
+
+/// One member's turns so far.
+struct Turns {
+    /// How much of the log it had applied before the last, and when that ended.
+    synced: u64,
+    at: Instant,
+    count: u32,
+    shrinks_due: u32,
+}
+
+impl Turns {
+    fn new() -> Self {
+        Self { synced: 0, at: Instant::now(), count: 0, shrinks_due: 0 }
+    }
+
+    fn is_due(&self, leaders_index: u64) -> bool {
+        self.synced + u64::from(ENTRIES_IN_A_ROUND / 4) <= leaders_index
+            || self.at.elapsed() >= QUIET_INTERVAL
+    }
+
+    async fn give(&mut self, member: &impl Taker, applied: u64) {
+        let is_late = self.synced + ENTRIES_OF_A_LATE_TURN < applied;
+        self.shrinks_due =
+            if is_late { SHRINKS_AFTER_A_LATE_TURN } else { self.shrinks_due.saturating_sub(1) };
+        self.count = (self.count + 1) % TURNS_BETWEEN_SHRINKS;
+        member.sync(self.shrinks_due > 0 || self.count == 0).await;
+        (self.synced, self.at) = (applied, Instant::now());
     }
 }
 
@@ -63,39 +96,35 @@ pub(crate) async fn keep_giving(members: &Membership) -> Infallible {
 }
 
 async fn give_to([own, others @ ..]: [impl Taker; 3]) -> Infallible {
-    let mut others_synced = [(0, Instant::now()); 2];
-    let (mut last_index, mut last_began, mut rounds) = (0, Instant::now(), 0);
+    let mut own_turns = Turns::new();
+    let mut others = others.each_ref().map(|other| (other, Turns::new(), None));
+    let (mut last_index, mut last_began) = (0, Instant::now());
     loop {
         let Some((index, true)) = own.look().await else {
+            others.iter_mut().for_each(|(.., look)| *look = None);
             sleep(LOOK_INTERVAL).await;
             continue;
         };
         let rest = rest_between_turns(index.saturating_sub(last_index), last_began.elapsed());
-        (last_index, last_began, rounds) = (index, Instant::now(), rounds + 1);
-        let may_repeat = rounds % ROUNDS_BETWEEN_SHRINKS == 0;
-        give_turn(&own, may_repeat).await;
+        (last_index, last_began) = (index, Instant::now());
+        own_turns.give(&own, index).await;
         sleep(rest).await;
-        for (other, (synced, at)) in others.iter().zip(&mut others_synced) {
-            let is_due = *synced + u64::from(ENTRIES_IN_A_ROUND / 4) <= index
-                || at.elapsed() >= QUIET_INTERVAL;
-            // One that is far behind may be about to replace its database.
-            if is_due
-                && let Ok(Some((applied, _))) = timeout(STATUS_PATIENCE, other.look()).await
-                && index <= applied + FAR_BEHIND
+        for (other, turns, look) in &mut others {
+            // A member that is slow needs its turn most, since its reads grow dearer until then.
+            if turns.is_due(index)
+                && let pending = look.get_or_insert_with(|| Box::pin(other.look()))
+                && let Ok(seen) = timeout(STATUS_PATIENCE, pending).await
             {
-                give_turn(other, may_repeat).await;
-                (*synced, *at) = (applied, Instant::now());
+                *look = None;
+                // One that is far behind may be about to replace its database.
+                if let Some((applied, _)) = seen
+                    && index <= applied + FAR_BEHIND
+                {
+                    turns.give(*other, applied).await;
+                }
             }
             sleep(rest).await;
         }
-    }
-}
-
-async fn give_turn(member: &impl Taker, may_repeat: bool) {
-    let began = Instant::now();
-    member.sync().await;
-    if may_repeat && began.elapsed() < QUICK_SYNC {
-        member.sync().await;
     }
 }
 
@@ -118,10 +147,18 @@ mod tests {
         began: Instant,
         sync_time: Duration,
         leader: usize,
-        frozen: Option<usize>,
+        trouble: Trouble,
         is_syncing: Cell<bool>,
         /// For each member, how far it had come at each sync.
         syncs: RefCell<[Vec<u64>; 3]>,
+        shrinks: Cell<usize>,
+    }
+
+    /// What is amiss with the second member.
+    #[derive(Clone, Copy, Default)]
+    struct Trouble {
+        answer_time: Duration,
+        lacked_entries: u64,
     }
 
     impl Group {
@@ -132,13 +169,13 @@ mod tests {
 
     impl Taker for (&Group, usize) {
         async fn look(&self) -> Option<(u64, bool)> {
-            if self.0.frozen == Some(self.1) {
-                std::future::pending::<()>().await;
-            }
-            Some((self.0.index(), self.0.leader == self.1))
+            let trouble = if self.1 == 1 { self.0.trouble } else { Trouble::default() };
+            sleep(trouble.answer_time).await;
+            Some((self.0.index().saturating_sub(trouble.lacked_entries), self.0.leader == self.1))
         }
 
-        async fn sync(&self) {
+        async fn sync(&self, shrinks: bool) {
+            self.0.shrinks.set(self.0.shrinks.get() + usize::from(shrinks));
             assert!(!self.0.is_syncing.replace(true), "two members sync at once");
             self.0.syncs.borrow_mut()[self.1].push(self.0.index());
             sleep(self.0.sync_time).await;
@@ -146,12 +183,16 @@ mod tests {
         }
     }
 
-    async fn syncs(sync_ms: u64, leader: usize, frozen: Option<usize>) -> [Vec<u64>; 3] {
+    async fn run(sync_ms: u64, leader: usize, trouble: Trouble) -> Group {
         let (began, sync_time) = (Instant::now(), Duration::from_millis(sync_ms));
-        let (is_syncing, syncs) = Default::default();
-        let group = Group { began, sync_time, leader, frozen, is_syncing, syncs };
+        let (is_syncing, syncs, shrinks) = Default::default();
+        let group = Group { began, sync_time, leader, trouble, is_syncing, syncs, shrinks };
         let _ = timeout(SPAN, give_to([0, 1, 2].map(|place| (&group, place)))).await;
-        group.syncs.take()
+        group
+    }
+
+    async fn syncs(sync_ms: u64, leader: usize, trouble: Option<Trouble>) -> [Vec<u64>; 3] {
+        run(sync_ms, leader, trouble.unwrap_or_default()).await.syncs.take()
     }
 
     fn most_between(syncs: &[u64]) -> u64 {
@@ -176,8 +217,31 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_frozen_member_does_not_keep_the_others_from_their_turns() {
-        let [own, frozen, other] = syncs(2, 0, Some(1)).await;
+        let trouble = Trouble { answer_time: 2 * SPAN, lacked_entries: 0 };
+        let [own, frozen, other] = syncs(2, 0, Some(trouble)).await;
         assert!(frozen.is_empty() && most_between(&own) < 64 && most_between(&other) < 64);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_member_keeps_its_turns_unless_it_is_far_behind() {
+        let slow =
+            |lacked_entries| Some(Trouble { answer_time: 5 * STATUS_PATIENCE, lacked_entries });
+        let [own, behind, other] = syncs(2, 0, slow(FAR_BEHIND / 2)).await;
+        assert!(
+            most_between(&behind) < 300 && most_between(&own) < 64 && most_between(&other) < 64
+        );
+        let [_, far_behind, _] = syncs(2, 0, slow(2 * FAR_BEHIND)).await;
+        assert!(far_behind.iter().all(|index| *index < FAR_BEHIND + 100), "{far_behind:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn buffers_are_shrunk_after_late_turns_and_seldom_otherwise() {
+        let percent_shrunk = async |sync_ms| {
+            let group = run(sync_ms, 0, Trouble::default()).await;
+            100 * group.shrinks.get() / group.syncs.take().concat().len()
+        };
+        assert!(percent_shrunk(900).await > 50);
+        assert!((1..10).contains(&percent_shrunk(2).await));
     }
 
     #[tokio::test(start_paused = true)]

@@ -16,6 +16,9 @@ pub(super) const LABEL_KEY: Bytes = Bytes::from_static(b"label");
 /// group's progress. Unlike a revision, that count cannot go back when a member crashes.
 pub(super) const PROGRESS_KEY: Bytes = Bytes::from_static(b"quota");
 
+/// Present from a refusal by etcd's [alarm](super::alarm) until the first write after that has ended.
+pub(super) const ALARM_KEY: Bytes = Bytes::from_static(b"refused");
+
 /// Holds the [`Roster`].
 pub(super) const ROSTER_KEY: Bytes = Bytes::from_static(b"roster");
 
@@ -58,6 +61,7 @@ pub(super) struct State {
     pub(super) claim: Claim,
     /// The quota in bytes, if the group is marked as full.
     pub(super) exceeded_quota: Option<i64>,
+    pub(super) has_alarm_mark: bool,
     /// `None` in a group that only version 0.1 has used.
     pub(super) roster: Option<Roster>,
 }
@@ -82,6 +86,8 @@ impl Answer {
                 state.stamped = found.version;
             } else if found.key == FULL_KEY {
                 state.exceeded_quota = found.value.try_into().ok().map(i64::from_be_bytes);
+            } else if found.key == ALARM_KEY {
+                state.has_alarm_mark = true;
             } else if found.key == ROSTER_KEY {
                 state.roster = Some(Roster::decode(&found.value));
             }

@@ -14,7 +14,7 @@ pub(super) const POLL_PAUSE: Duration = Duration::from_millis(1);
 /// The least pause after a member has refused a request.
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(15);
 
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 const LEAST_HEDGE_DELAY: Duration = Duration::from_millis(2);
 const MOST_HEDGE_DELAY: Duration = Duration::from_millis(50);

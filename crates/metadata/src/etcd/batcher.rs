@@ -2,11 +2,13 @@
 //!
 //! Invariant (fresh): a batch is closed before it is sent, so every call in it began before it did.
 //!
-//! There is no timer. A call is sent at once if the lane has room, and batches form only while it
-//! has none: the slower the group, the larger they grow.
+//! A call is sent at once if the lane has room, and batches form only while it has none: the slower the
+//! group, the larger they grow.
 //!
 //! A read of a partition that has just been written may wait until a member has synced its log. That says
 //! nothing of the group's load, so such a batch leaves its room to calls that need no disk.
+//!
+//! A group that is [strained](super::progress) gets less: no batch leaves its room, and the lane rests before it closes the next.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -77,7 +79,8 @@ impl<B: Batch> Lane<B> {
 
     fn room(&self) -> usize {
         let waiting = if B::MAY_OVERTAKE { *self.group.pairs.waiting.borrow() } else { 0 };
-        MAX_BATCHES_IN_FLIGHT + waiting.min(MAX_BATCHES_SET_ASIDE)
+        let is_wide = waiting > 0 && self.group.strain().is_none();
+        MAX_BATCHES_IN_FLIGHT + if is_wide { waiting.min(MAX_BATCHES_SET_ASIDE) } else { 0 }
     }
 
     fn add_sender(self: &Arc<Self>, queue: &mut Queue<B>) {
@@ -89,7 +92,7 @@ impl<B: Batch> Lane<B> {
 
     async fn send_until_idle(self: Arc<Self>) {
         let mut waiting = self.group.pairs.waiting.subscribe();
-        while let Some((batch, replies)) = self.next_batch() {
+        while let Some((batch, replies)) = self.next_batch_after_rest().await {
             let began = tokio::time::Instant::now();
             let mut sending = pin!(batch.send(&self.group));
             let answers = loop {
@@ -113,6 +116,13 @@ impl<B: Batch> Lane<B> {
                 }
             }
         }
+    }
+
+    async fn next_batch_after_rest(&self) -> Option<(B, Vec<Reply<B>>)> {
+        if let Some(strain) = self.group.strain() {
+            tokio::time::sleep_until(strain.ends_at).await;
+        }
+        self.next_batch()
     }
 
     fn next_batch(&self) -> Option<(B, Vec<Reply<B>>)> {
@@ -150,6 +160,7 @@ mod tests {
 
     use super::super::group_identity::Joined;
     use super::super::label::Label;
+    use super::super::member::Member;
     use super::super::pairs::Waiting;
     use super::*;
 
@@ -184,10 +195,20 @@ mod tests {
         }
     }
 
-    async fn is_held_up_by(earlier: Read, count: usize) -> bool {
+    /// Its followers are slow to answer, and lack so many revisions.
+    fn lane_with_gap<B: Batch>(gap: i64) -> Arc<Lane<B>> {
         let joined = Joined::new((1, Label::random("here").to_string()), 1, "here", 1).unwrap();
-        let group = Arc::new(Group::new(Vec::new(), joined, SYNC, Default::default()));
-        let (lane, began) = (Lane::<Option<Read>>::new(group, Default::default()), Instant::now());
+        let members = [gap, 0, 0].map(|revision| {
+            let member = Member::new("http://localhost", None).unwrap();
+            member.progress.pretend(revision, SYNC);
+            member
+        });
+        let group = Group::new(members.into(), joined, SYNC, Default::default());
+        Lane::new(Arc::new(group), Default::default())
+    }
+
+    async fn is_held_up_by(earlier: Read, count: usize, gap: i64) -> bool {
+        let (lane, began) = (lane_with_gap::<Option<Read>>(gap), Instant::now());
         let last = async { lane.call(Read::Quick).await.map(|()| began.elapsed() >= SYNC) };
         let earlier = join_all((0..count).map(|_| lane.call(earlier)));
         futures::join!(earlier, last).1.unwrap()
@@ -196,8 +217,44 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_batches_that_wait_for_a_member_to_catch_up_leave_their_room() {
         let most = MAX_BATCHES_IN_FLIGHT + MAX_BATCHES_SET_ASIDE;
-        assert!(!is_held_up_by(Read::OfAMemberBehind, most - 1).await);
-        assert!(is_held_up_by(Read::OfAMemberBehind, most).await);
-        assert!(is_held_up_by(Read::OfABusyGroup, MAX_BATCHES_IN_FLIGHT).await);
+        assert!(!is_held_up_by(Read::OfAMemberBehind, most - 1, 0).await);
+        assert!(is_held_up_by(Read::OfAMemberBehind, most, 0).await);
+        assert!(is_held_up_by(Read::OfABusyGroup, MAX_BATCHES_IN_FLIGHT, 0).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_batch_leaves_its_room_in_a_strained_group() {
+        assert!(is_held_up_by(Read::OfAMemberBehind, MAX_BATCHES_IN_FLIGHT, 40).await);
+    }
+
+    /// Each call is answered with the time at which its batch was sent.
+    impl Batch for usize {
+        type Call = ();
+        type Answer = Instant;
+
+        fn try_add(&mut self, (): &()) -> bool {
+            *self += 1;
+            true
+        }
+
+        async fn send(self, _: &Group) -> Result<Vec<Instant>> {
+            Ok(vec![Instant::now(); self])
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_strained_group_gets_one_batch_which_is_sent_after_its_last_call_began() {
+        for (gap, batches) in [(0, 20), (100, 1)] {
+            let lane = lane_with_gap::<usize>(gap);
+            let call = async |number: u32| {
+                sleep(10 * TRIP * number).await;
+                let (began, sent) = (Instant::now(), lane.call(()).await.unwrap());
+                assert!(began <= sent);
+                sent
+            };
+            let mut sent = join_all((0..20).map(call)).await;
+            sent.dedup();
+            assert_eq!(sent.len(), batches);
+        }
     }
 }

@@ -25,6 +25,7 @@ use tessera_runtime::fault;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::alarm;
 use super::answer::{Answer, LABEL_KEY, STOPPED_KEY};
 use super::backoff::{Hedging, RETRY_PAUSE, pause};
 use super::checkpoints::{Claim, Written};
@@ -36,6 +37,7 @@ use super::member::{Failure, Member};
 use super::metrics::Metrics;
 use super::neighbours::Neighbours;
 use super::pairs::Pairs;
+use super::progress::GroupStrain;
 use super::quota::Quota;
 use super::roster::GROUP_SIZE;
 use super::stamps;
@@ -308,11 +310,20 @@ impl Group {
 
     /// Puts `writes` into the log at most once. `None` means that it cannot tell whether it did.
     pub(super) async fn write(&self, writes: Vec<RequestOp>) -> Result<Option<Answer>> {
+        let outcome = self.write_once(&writes).await;
+        if matches!(outcome, Err(Error::Full)) && alarm::condition_for(&writes).is_some() {
+            // If it fails, the next refusal tries again.
+            let _ = self.write_once(&[alarm::put_mark()]).await;
+        }
+        outcome
+    }
+
+    async fn write_once(&self, writes: &[RequestOp]) -> Result<Option<Answer>> {
         let began = Instant::now();
         loop {
             let answer = tokio::select! {
                 biased;
-                answer = self.send(self.preferred(), writes.clone()) => answer,
+                answer = self.send(self.preferred(), writes.to_vec()) => answer,
                 _ = timeout(self.deadline, self.overtaken(PATIENCE)) => return Ok(None),
             };
             let cause = match answer {
@@ -404,7 +415,8 @@ impl Group {
     /// whether that was by a probe which a member disowned.
     async fn overtaken(&self, grace: Duration) -> bool {
         let (sent, before) = (Instant::now(), *self.passed.lock());
-        let slowness = (3 * before.latency).saturating_sub(PATIENCE);
+        let strain = self.strain().map_or(Duration::ZERO, |it| it.pause);
+        let slowness = (3 * before.latency).saturating_sub(PATIENCE).max(strain);
         sleep(PATIENCE + slowness).await;
         let is_disowned = {
             let _turn = self.probing.lock().await;
@@ -418,13 +430,19 @@ impl Group {
 
     /// Sends empty requests to each member in turn, until one passes through the log. One that is
     /// disowned has done so too. Returns whether it was.
+    ///
+    /// Each is one more entry for a strained member to apply, and would wait there for all the others. So
+    /// in a strained group they are further apart, and begin with the member that is not behind.
     async fn probe(&self) -> bool {
-        let (mut place, mut attempts) = (self.preferred(), FuturesUnordered::new());
         let (began, latency) = (Instant::now(), self.passed.lock().latency);
+        let mut place = self.strain().map_or(self.preferred() + 1, |it| it.furthest);
+        let mut attempts = FuturesUnordered::new();
         loop {
-            place = (place + 1) % self.members.len();
-            attempts.push(timeout(PROBE_LIFETIME, self.send(place, Vec::new())));
-            let mut interval = pin!(sleep(pause(began + ELECTION, PROBE_INTERVAL).max(latency)));
+            attempts
+                .push(timeout(PROBE_LIFETIME, self.send(place % self.members.len(), Vec::new())));
+            place += 1;
+            let least = self.strain().map_or(latency, |it| it.pause.max(latency));
+            let mut interval = pin!(sleep(pause(began + ELECTION, PROBE_INTERVAL).max(least)));
             loop {
                 tokio::select! {
                     biased;
@@ -446,8 +464,20 @@ impl Group {
         operations: Vec<RequestOp>,
     ) -> Result<Answer, Failure> {
         let (member, sent) = (&self.members[place], Instant::now());
-        let response = member.txn(self.joined.through_log(operations)).await;
-        let answer = response.map(|response| Answer::new(place, response));
+        let minds_alarm = alarm::condition_for(&operations).is_some();
+        let run = async |operations| {
+            let response = member.txn(self.joined.through_log(operations)).await;
+            response.map(|response| Answer::new(place, response))
+        };
+        let mut answer = run(operations).await;
+        if minds_alarm && answer.as_ref().is_ok_and(|it| !it.succeeded && it.state.has_alarm_mark) {
+            // That is one member's word, so the others may have run the operations.
+            let in_doubt = || Failure::InDoubt(format!("{}: an alarm has ended", member.url()));
+            answer = match run(vec![alarm::delete_mark()]).await {
+                Ok(answer) if !answer.succeeded => Ok(answer),
+                _ => Err(in_doubt()),
+            };
+        }
         let judged = answer.and_then(|answer| {
             let verdict = self.joined.judge(&answer, &member.url());
             verdict.inspect_err(|_| self.attention.notify_one()).map(|()| answer)
@@ -478,6 +508,10 @@ impl Group {
     pub(super) fn follow(&self, place: usize, term: u64) {
         self.passed.lock().leader = Some((place, term, Instant::now()));
         self.preferred.store(place, Relaxed);
+    }
+
+    pub(super) fn strain(&self) -> Option<GroupStrain> {
+        GroupStrain::of(self.members.iter().map(|member| &*member.progress))
     }
 
     pub(super) fn quickest(&self) -> usize {

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::future;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::alarm;
 use super::answer::{Answer, LABEL_KEY, PROGRESS_KEY, STOPPED_KEY};
 use super::backoff::pause;
 use super::label::Label;
@@ -138,19 +139,17 @@ impl Joined {
     pub(super) fn through_log(&self, operations: Vec<RequestOp>) -> TxnRequest {
         let floor = self.floor();
         let has_reached = Compare::versions(PROGRESS_KEY, Relation::Greater, floor as i64 - 1);
+        let may_run =
+            || [Compare::absent(STOPPED_KEY)].into_iter().chain(alarm::condition_for(&operations));
         // The mark keeps out the nodes that have not seen the loss, and whose writes would hide it.
         // It is on the group's own disks, so it goes away when the right disks are put back.
         let stop_if_behind = TxnRequest {
-            compare: self.has_label_and([Compare::absent(STOPPED_KEY)]),
+            compare: self.has_label_and(may_run()),
             success: vec![RequestOp::put(STOPPED_KEY, Bytes::new())],
             failure: Vec::new(),
         };
         TxnRequest {
-            compare: self.has_label_and([
-                Compare::absent(STOPPED_KEY),
-                has_reached,
-                self.run.is_whole(),
-            ]),
+            compare: self.has_label_and(may_run().chain([has_reached, self.run.is_whole()])),
             success: Answer::with_state(operations),
             // A write in either branch is also what sends a request through the log.
             failure: Answer::with_state(vec![

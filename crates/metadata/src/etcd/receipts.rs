@@ -99,7 +99,7 @@ impl Receipt<'_> {
             if turn > 0 {
                 group.receipt_hedging.wait().await;
             }
-            self.ask(group, place).await
+            self.ask(group, place, first.revision).await
         };
         let mut calls: FuturesUnordered<_> =
             others.filter(|place| *place != first.place).zip(0..).map(ask).collect();
@@ -128,10 +128,18 @@ impl Receipt<'_> {
     }
 
     /// A member's verdicts, once it has applied the batch. `None` if it is not of our group.
-    async fn ask(&self, group: &Group, place: usize) -> Option<(Answer, Vec<Option<Verdict>>)> {
+    /// The first member's `revision` only decides when to ask.
+    async fn ask(
+        &self,
+        group: &Group,
+        place: usize,
+        revision: i64,
+    ) -> Option<(Answer, Vec<Option<Verdict>>)> {
         let (began, request) = (Instant::now(), group.joined.of_own_copy([self.read()]));
+        let member = &group.members[place];
+        member.progress.spare(revision).await;
         loop {
-            let Ok(response) = group.members[place].read(request.clone()).await else {
+            let Ok(response) = member.read(request.clone()).await else {
                 sleep(pause(began, RETRY_PAUSE)).await;
                 continue;
             };
@@ -139,7 +147,7 @@ impl Receipt<'_> {
             if let Some(verdicts) = self.verdicts(&answer).filter(|_| group.counts(&answer)) {
                 return Some((answer, verdicts));
             }
-            sleep(pause(began, POLL_PAUSE)).await;
+            tokio::join!(sleep(pause(began, POLL_PAUSE)), member.progress.spare(revision));
         }
     }
 

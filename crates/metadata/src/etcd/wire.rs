@@ -177,6 +177,10 @@ impl RequestOp {
         }
     }
 
+    pub(crate) fn is_put(&self) -> bool {
+        matches!(self.request, Some(Request::Put(_)))
+    }
+
     /// The same read, to be answered by a member alone, however stale its copy.
     pub(crate) fn of_own_copy(mut self) -> Self {
         if let Some(Request::Range(range)) = &mut self.request {

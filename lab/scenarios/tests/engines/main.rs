@@ -19,6 +19,7 @@ mod overload;
 mod pairs;
 mod regroup;
 mod rollback;
+mod syncs;
 
 use std::path::Path;
 use std::process::Command;

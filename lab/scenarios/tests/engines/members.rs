@@ -1,40 +1,26 @@
 //! Groups that are not what a node's settings say, or that an operator must attend to.
 
 use std::process::Stdio;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{Cluster, Lifetime, Options, Plan, free_address};
 use lab_driver::{Client, Protocol};
 use lab_s3::S3;
 use lab_scenarios::eventually;
-use tessera_metadata::etcd_member::{Member, Syncer};
 use tessera_metadata::{Error, EtcdEngine};
 use tokio::process::{Child, Command};
 
 use crate::{MEMBERS, Notebook, ONE_ETCD_GROUP, ask, etcdctl, node_on, until_health_says};
 
-/// Returns once each member has all writes so far in its database. An operator waits for the guards to see to that
-/// after clearing an alarm (`journal/bugs/refused_write_returns_after_a_disarm.md`).
-async fn until_synced(urls: &[String]) -> Result<()> {
-    for url in urls {
-        // The read makes this member apply them.
-        etcdctl(std::slice::from_ref(url), &["--command-timeout=60s", "get", "nothing"])?;
-        let synced = Syncer::of(Member::new(url, None)?).sync(Duration::from_secs(60)).await;
-        ensure!(synced.is_ok(), "{url} did not sync: {synced:?}");
-    }
-    Ok(())
-}
-
 /// An etcd with no guard.
-fn bare_etcd(client: &str, peer: &str, flags: &[String]) -> Result<Child> {
+pub(crate) fn bare_etcd(client: &str, peer: &str, flags: &[String]) -> Result<Child> {
     let mut command = Command::new(lab_tools::etcd()?.program("etcd"));
     command.args(["--listen-client-urls", client, "--advertise-client-urls", client]);
     command.args(["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer]).args(flags);
     Ok(command.stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true).spawn()?)
 }
 
-async fn until_it_answers(url: &str) -> Result<()> {
+pub(crate) async fn until_it_answers(url: &str) -> Result<()> {
     eventually("etcd answers", async || Ok(etcdctl(&[url.into()], &["get", "label"]).is_ok())).await
 }
 
@@ -175,7 +161,6 @@ async fn health_reports_a_group_at_its_quota_until_the_quota_is_raised() -> Resu
     etcdctl(&cluster.etcd_config().groups[0], &["alarm", "disarm"])?;
     until_health_says(&node, "healthy").await?;
     model.push(Protocol::WholeFile, "main", "weights.bin", vec![7; 1000]).await?;
-    until_synced(&cluster.etcd_config().groups[0]).await?;
 
     // And `TesseraMetadataFailing` in `docs/operate/runbooks.md`.
     futures::future::try_join_all(MEMBERS[1..].iter().map(|member| cluster.kill(member))).await?;
