@@ -3,7 +3,8 @@
  * One pack of two chunks (bits 1 and 2) lies only in that cell, and may have been cut short. The
  * operator runs a check, and gives up what it lists. The cell may find nothing for a while, before and
  * afterwards, and a reader may mark the pack. Another check may have stalled since before the operator's,
- * or begin after the order. A rewrite may fail to be put on the record, and either worker may crash.
+ * or begin after the order. The cell may be silent when the order is given, but not for long enough to be lost.
+ * A rewrite may fail to be put on the record, and either worker may crash.
  *
  * Once the cell is retired, another holds every chunk that the check did not list.
  * Each -DBUG_* removes one rule, and must break that. */
@@ -11,6 +12,7 @@ byte old = 3, moved, listed;    /* sound chunks in the cell, and elsewhere; and 
 byte shown;                     /* the record of what has been reported as lost */
 byte writer;                    /* stands for its version */
 bool damaged, givesUp, failing;
+bool whole;                     /* whether the order covers all that the cell holds */
 
 #define READ (failing -> 0 : old)
 
@@ -71,7 +73,7 @@ again:
 #ifdef BUG_ANY_MARK_IS_KNOWN_DAMAGE
   mayLose = (damaged -> 3 : 0);
 #else
-  mayLose = shown;
+  mayLose = (whole -> 3 : shown);
 #endif
 #ifndef BUG_OLD_ORDER_IS_TRUSTED
   if :: !givesUp -> goto again :: else fi;
@@ -102,7 +104,10 @@ init {
   if :: old = 1 :: skip fi;
   atomic { failing = true; run check() }
   atomic {
-    failing = false;
+    if :: failing = false :: skip fi;
+#ifdef BUG_ONE_SILENCE_IS_LOSS
+    whole = failing;
+#endif
     listed = 3 & ~old; shown = listed; writer = _pid; damaged = listed != 0; givesUp = true;
     run walk(); run walk(); run outage()
   }

@@ -44,6 +44,14 @@ pub enum Error {
          `tessera check` lists again, or run `tessera cell retire {cell} --give-up`"
     )]
     Stuck { pack: tessera_chunking::Hash, cell: u16 },
+    #[error(
+        "cell {cell} does not answer, and has the only copy of data that no check has reported as \
+         lost. If it returns, the retirement goes on. If it is gone for good, run `tessera check` \
+         to list its files, and then `tessera cell retire {cell} --give-up` again"
+    )]
+    Silent { cell: u16 },
+    #[error("cell {cell} answers again, so its packs will be read first")]
+    HasReturned { cell: u16 },
 }
 
 impl Error {
@@ -63,7 +71,9 @@ impl Error {
             Self::NoSuchCell { .. } => ErrorKind::NotFound,
             Self::WrongCount | Self::AddedAsRetired => ErrorKind::Invalid,
             Self::AlreadyAdded { .. } | Self::OnHold => ErrorKind::Conflict,
-            Self::LogsNotCopied { .. } => ErrorKind::Retry,
+            Self::LogsNotCopied { .. } | Self::Silent { .. } | Self::HasReturned { .. } => {
+                ErrorKind::Retry
+            }
             Self::Retired { .. } | Self::TooFewCells { .. } => ErrorKind::Conflict,
             Self::Stuck { .. } => ErrorKind::Corrupt,
         }

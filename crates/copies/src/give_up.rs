@@ -1,11 +1,12 @@
 //! Whether a pack has left the cells that it must leave, or may stay behind in one.
 //!
-//! Invariant (saved): `--give-up` covers only a cell that is lost, and chunks that a check or a retirement
-//! that was held up had reported as lost before the order. Every other chunk is moved out first (`models/give_up.pml`).
+//! Invariant (saved): `--give-up` covers only a cell that had long been silent before the order, and chunks
+//! that a check or a retirement that was held up had reported as lost before it.
+//! Every other chunk is moved out first (`models/give_up.pml`).
 
 use tessera_chunking::Hash;
 use tessera_formats::ChunkSet;
-use tessera_objects::{CellState, Layout};
+use tessera_objects::{CellPlan, CellState, Layout};
 use tessera_store::{Error as StoreError, PackRecord, StoredLayout};
 
 use crate::{Copies, Error, Result};
@@ -42,16 +43,22 @@ impl Copies {
                 return Err(Error::Stuck { pack, cell: cell.0 });
             }
         }
-        let answering = cells.into_iter().find(|&it| must_leave(it) && !layout.of(it).is_gone());
+        let may_hold_more = |cell| must_leave(cell) && !layout.of(cell).is_given_up_whole();
+        // One that is silent comes first: what it fails to send must not be shown as lost.
+        let leaving = cells.into_iter().filter(|&it| may_hold_more(it));
+        let leaving = leaving.max_by_key(|&it| layout.of(it).is_lost);
         let mut at_least = Default::default();
-        if let Some(cell) = answering {
+        if let Some(cell) = leaving {
             // Whoever finds more damage withdraws the order, and then shows the loss.
             if !StoredLayout::read(self.metadata()).await?.0.of(cell).gives_up {
                 return Err(Error::Stuck { pack, cell: cell.0 });
             }
             at_least = record.present.difference(&shown);
         }
-        match (Box::pin(self.store.save_what_is_readable(&pack, &at_least)).await, answering) {
+        match (Box::pin(self.store.save_what_is_readable(&pack, &at_least)).await, leaving) {
+            (Err(StoreError::Damaged { .. }), Some(cell)) if layout.of(cell).is_lost => {
+                Err(Error::Silent { cell: cell.0 })
+            }
             (Err(StoreError::Damaged { .. }), Some(cell)) => {
                 self.show_what_is_unreadable(pack, record).await?;
                 Err(Error::Stuck { pack, cell: cell.0 })
@@ -69,8 +76,9 @@ impl Copies {
     pub async fn show_loss(&self, pack: Hash, record: &PackRecord, lost: ChunkSet) -> Result<()> {
         let withdraw_orders = self.change(|layout| {
             for copy in record.copies() {
-                // A cell that is lost was given up whole.
-                if let Some(plan) = layout.cells.get_mut(&copy.cell).filter(|it| !it.is_gone()) {
+                let may_hold_more =
+                    |it: &&mut CellPlan| it.state != CellState::Retired && !it.is_given_up_whole();
+                if let Some(plan) = layout.cells.get_mut(&copy.cell).filter(may_hold_more) {
                     plan.gives_up = false;
                 }
             }

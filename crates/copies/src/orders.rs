@@ -57,10 +57,11 @@ impl Copies {
             }
             Order::Retire { cell, give_up } => {
                 let is_lost = give_up && !self.answers(cell).await;
-                self.require_no_way_back(is_lost).await?;
+                let was_long_silent = is_lost && self.has_been_long_silent(cell).await?;
+                self.require_no_way_back(was_long_silent).await?;
                 let retire = |plan: &mut CellPlan| {
                     if plan.state != CellState::Retired {
-                        plan.state = CellState::Retiring;
+                        (plan.state, plan.was_long_silent) = (CellState::Retiring, was_long_silent);
                         (plan.gives_up, plan.is_lost) =
                             (give_up, if give_up { is_lost } else { plan.is_lost });
                     }
@@ -219,7 +220,7 @@ impl Copies {
 
 /// Whether a change alters what a walk must do. That a cell has been retired is a walk's result.
 fn needs_walk(earlier: &Layout, layout: &Layout) -> bool {
-    let order = |plan: &CellPlan| (plan.state, plan.is_lost, plan.gives_up);
+    let order = |plan: &CellPlan| (plan.state, plan.is_lost, plan.gives_up, plan.was_long_silent);
     let is_changed = |(cell, plan): (&Cell, &CellPlan)| {
         plan.state != CellState::Retired && order(plan) != order(earlier.of(*cell))
     };

@@ -14,7 +14,7 @@ use tessera_jobs::{Lease, has_passed};
 use tessera_metadata::{Key, Partition, Record};
 use tessera_objects::{Cell, CellState, Layout};
 use tessera_runtime::{Timestamp, random};
-use tessera_store::Wanted;
+use tessera_store::{StoredLayout, Wanted};
 use tokio::time::{sleep, timeout};
 
 use crate::{Copies, Error, Result};
@@ -140,6 +140,15 @@ impl Copies {
 
     pub(crate) async fn answers(&self, cell: Cell) -> bool {
         matches!(timeout(LONGEST_ANSWER, self.objects().recheck_cell(cell)).await, Ok(Ok(())))
+    }
+
+    /// Whether the surveys, up to a recent one, have found a cell silent for as long as makes it lost.
+    pub(crate) async fn has_been_long_silent(&self, cell: Cell) -> Result<bool> {
+        let survey = self.metadata().get(&key()).await?.map(|it| it.value);
+        let survey = survey.filter(|it| !has_passed(it.at, 4 * INTERVAL));
+        let silence = survey.and_then(|it| it.silent_since.get(&cell).map(|since| since.age()));
+        let (layout, _) = StoredLayout::read(self.metadata()).await?;
+        Ok(silence.unwrap_or_default() >= Duration::from_secs(layout.lost_after_seconds))
     }
 
     /// With one copy, to take a cell for lost would gain nothing, unless it is on its way out. But

@@ -277,7 +277,11 @@ impl Copies {
         if now.of(cell).state == CellState::Retired {
             return Ok(());
         }
-        self.require_no_way_back(now.of(cell).is_lost && now.of(cell).gives_up).await?;
+        self.require_no_way_back(now.of(cell).is_given_up_whole()).await?;
+        if now.of(cell).is_lost && self.answers(cell).await {
+            // The next survey finds that too, and begins a walk that reads the cell.
+            return Err(Error::HasReturned { cell: cell.0 });
+        }
         self.copy_logs(&[cell], 1).await?;
         let logged = retirements(self.objects()).add(&cell.0.to_string(), "").await;
         logged.map_err(|cause| tessera_objects::Error::Unavailable { cause })?;

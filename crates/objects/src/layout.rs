@@ -54,6 +54,9 @@ pub struct CellPlan {
     pub is_lost: bool,
     /// Whether it may be retired although damaged packs could not be moved out of it.
     pub gives_up: bool,
+    /// Whether it had been silent for [`Layout::lost_after_seconds`] when that was ordered.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub was_long_silent: bool,
     /// Where it is, if it was added while the store ran. A node's own settings go before this.
     pub added: Option<(S3Settings, Option<BucketId>)>,
 }
@@ -63,6 +66,7 @@ static USUAL_PLAN: CellPlan = CellPlan {
     weight: 100,
     is_lost: false,
     gives_up: false,
+    was_long_silent: false,
     added: None,
 };
 
@@ -95,6 +99,11 @@ impl CellPlan {
     /// Whether new objects may be sent to it.
     pub fn takes_writes(&self) -> bool {
         self.keeps_packs() && self.weight > 0
+    }
+
+    /// Whether the operator has given up all that it holds, and not only what was reported as lost.
+    pub fn is_given_up_whole(&self) -> bool {
+        self.gives_up && self.is_lost && self.was_long_silent
     }
 
     /// Whether what it holds counts for nothing.

@@ -72,7 +72,7 @@ enum Verb {
     Retire {
         /// The cell's number
         cell: u16,
-        /// Go on without the packs that cannot be read from any cell
+        /// Go on without what `tessera check` has reported as lost, or without all of a cell that has been silent for --lost-after
         // It lets a destroyed cell be retired; there is no gain to measure. It is off because those
         // packs' files are then lost for good. Give it once `tessera check` has listed them, and the
         // cell will not come back (journal/two-copies.md).

@@ -159,6 +159,7 @@ async fn what_a_damaged_copy_has_is_copied_once_its_twins_cell_is_given_up() -> 
     let mut site = neighbours(2).await?;
     site.cells[0].rot(&largest(&site, 0)?, 3 * MIB);
     site.cells[1].edit(|objects| objects.clear());
+    site.run(&["cell", "copies", "2", "--lost-after", "0s", "--no-wait"]).await?;
     site.run(&["cell", "retire", "1", "--give-up"]).await?;
     site.cells[0].lose_packs();
     site.node.process.restart().await?;
@@ -233,10 +234,33 @@ async fn a_pack_can_be_given_up_although_nothing_is_left_of_it_or_of_its_cell() 
         // It forgets the pack's table.
         site.node.process.restart().await?;
         refused(site.run(&["check", "--read-data"]).await, "2 files are not whole")?;
+        site.run(&["cell", "copies", "1", "--lost-after", "0s", "--no-wait"]).await?;
         site.cells[0].misbehave(move |_| is_destroyed.then_some(Fault::Denied));
         site.run(&["cell", "retire", "0", "--give-up", "--no-wait"]).await?;
         let is_retired = async || Ok(site.layout().await?["cells"][0]["state"] == "retired");
         eventually("the cell is retired", is_retired).await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_cell_that_misses_the_order_is_not_given_up_whole() -> Result<()> {
+    let mut site = neighbours(1).await?;
+    site.cells[0].misbehave(|_| Some(Fault::Denied));
+    site.run(&["cell", "retire", "0", "--give-up", "--no-wait"]).await?;
+    ensure_held_up_until_it_answers(&mut site, 0).await
+}
+
+#[tokio::test]
+async fn a_cell_that_has_just_been_destroyed_is_given_up_once_a_check_has_named_its_files()
+-> Result<()> {
+    let site = neighbours(1).await?;
+    site.cells[0].misbehave(|_| Some(Fault::Denied));
+    site.run(&["cell", "retire", "0", "--give-up", "--no-wait"]).await?;
+    let is_held_up = async || Ok(site.run(&["cell", "list"]).await?.contains("does not answer"));
+    eventually("the retirement is held up", is_held_up).await?;
+    refused(site.run(&["check"]).await, "2 files are not whole")?;
+    site.run(&["cell", "retire", "0", "--give-up", "--no-wait"]).await?;
+    let is_retired = async || Ok(site.layout().await?["cells"][0]["state"] == "retired");
+    eventually("the cell is retired", is_retired).await
 }
