@@ -239,8 +239,7 @@ impl<'a> Run<'a> {
 
     /// Whether sweeping these chunks would be worth its cost.
     pub(crate) fn is_worth_sweeping(&self, record: &PackRecord, chunks: &ChunkSet) -> bool {
-        chunks.len() * WORTH_COMPACTING >= record.present.len()
-            || self.allowances.to_waste.take(record.object_bytes)
+        is_profitable(record, chunks) || self.allowances.to_waste.take(record.object_bytes)
     }
 
     /// Takes bytes from the deletion cap, or reports them as held back by it.
@@ -271,6 +270,11 @@ impl<'a> Run<'a> {
         report.compacted_packs += 1;
         report.rewritten_bytes += rewritten_bytes;
     }
+}
+
+/// Whether a pack is rewritten for so few dead chunks, whatever is left of the allowance.
+pub(crate) fn is_profitable(record: &PackRecord, chunks: &ChunkSet) -> bool {
+    chunks.len() * WORTH_COMPACTING >= record.present.len()
 }
 
 /// About how much of a pack's object some of its chunks take, without reading its table.

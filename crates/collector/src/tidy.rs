@@ -20,7 +20,10 @@ use crate::run::Run;
 #[tessera_runtime::boxed]
 impl Run<'_> {
     /// The deleted repositories of a partition that still have records.
-    async fn uncleared(&self, partition: Partition) -> Result<Vec<(RepositoryId, Retired)>> {
+    pub(crate) async fn uncleared(
+        &self,
+        partition: Partition,
+    ) -> Result<Vec<(RepositoryId, Retired)>> {
         let retired = self.metadata().scan_all(Key::<Retired>::new(partition));
         let uncleared = retired.try_filter_map(|(key, Versioned { value, .. })| {
             std::future::ready(Ok((!value.cleared).then(|| (repository_of(&key), value))))
@@ -36,10 +39,16 @@ impl Run<'_> {
                 self.collector.catalog.find(repository).await?;
                 continue;
             }
-            let mark = match retired.at.age() < self.options.grace {
-                true => self.metadata().get(&repository.key::<CanBeUndeleted>()).await?,
-                false => None,
+            let mut mark = match self.options.grace.is_zero() {
+                true => None,
+                false => self.metadata().get(&repository.key::<CanBeUndeleted>()).await?,
             };
+            if mark.is_some()
+                && retired.at.age() >= self.options.grace
+                && !self.has_files_to_sweep(repository).await?
+            {
+                mark = None;
+            }
             if self.options.dry_run {
                 self.spared.lock().repositories.insert(repository);
             } else if let Some(mark) = &mark {
@@ -124,6 +133,9 @@ impl Run<'_> {
         let grace = self.options.grace;
         let is_expired = |it: &Remains| it.purged_at.is_some_and(|at| at.age() >= grace);
         self.for_expired(partition, is_expired, |key, remains| async move {
+            if self.awaits_a_sweep(&remains.value.root).await? {
+                return Ok(());
+            }
             self.wait_while_paused().await;
             Ok(self.store.drop_remains(repository_of(&key), remains).await?)
         })

@@ -1,19 +1,24 @@
-//! Keeps a sweep from taking the chunks of a file that can still be undeleted.
+//! Keeps a sweep from taking the chunks of a file that can still be undeleted, and keeps the way back
+//! open until that sweep. Otherwise the cap would hold back only chunks that nothing leads to.
 //!
 //! A run condemns by a mark that is older than the newest uploads. So a live file's chunks can be
 //! condemned, and their grace can be over before the file has been purged. Leaving a pack out of a
 //! note is always safe (`models/gc.pml`).
 
+use std::collections::BTreeSet;
+
 use futures::TryStreamExt;
 use tessera_metadata::{Key, Partition, Versioned};
-use tessera_store::{PackRecord, Remains};
+use tessera_runtime::Timestamp;
+use tessera_store::{Manifest, PackRecord, Remains, RepositoryId, Root};
 
 use crate::Result;
-use crate::manifest::needs_of;
+use crate::manifest::{Needs, needs_of};
 use crate::marks::Marker;
 use crate::partitions::RECORDS_AT_ONCE;
 use crate::protocol::Noted;
-use crate::run::Run;
+use crate::references::repository_of;
+use crate::run::{Run, is_profitable};
 
 #[tessera_runtime::boxed]
 impl Run<'_> {
@@ -47,20 +52,67 @@ impl Run<'_> {
     }
 
     async fn mark_remains(&self, partition: Partition, marker: &Marker) -> Result<()> {
+        let is_over = |at: Timestamp| at.age() >= self.options.grace;
+        let mut deleted = self.uncleared(partition).await?;
+        deleted.retain(|(_, retired)| !retired.is_fence && is_over(retired.at));
+        let expired = &BTreeSet::from_iter(deleted.into_iter().map(|(id, _)| id));
         let all = self.metadata().scan_all(Key::<Remains>::new(partition)).err_into();
-        let mark = |(_, Versioned { value: remains, .. }): (_, Versioned<Remains>)| async move {
-            // Those of a deleted repository have no date, and were cleared if its grace was over.
-            if remains.purged_at.is_some_and(|at| at.age() >= self.options.grace) {
+        let mark = |(key, Versioned { value: remains, .. }): (_, Versioned<Remains>)| async move {
+            if remains.purged_at.is_some_and(is_over) || expired.contains(&repository_of(&key)) {
                 return Ok(());
             }
             let _turn = self.turn_for_a_record().await;
-            match needs_of(self.store, &remains.root.manifest, self.throttle).await {
-                Ok(Ok(needs)) => marker.add(self.store, needs).await,
-                Err(error) if error.as_failure_of_cell().is_none() => Err(error),
-                // To purge a file whose manifest cannot be read is how an operator gets runs going again.
-                Ok(Err(_)) | Err(_) => Ok(()),
+            match self.needs_if_readable(&remains.root).await? {
+                Some(needs) => marker.add(self.store, needs).await,
+                None => Ok(()),
             }
         };
         all.try_for_each_concurrent(RECORDS_AT_ONCE, mark).await
+    }
+
+    /// Whether a deleted repository has a file whose chunks are still to be condemned or swept.
+    pub(crate) async fn has_files_to_sweep(&self, deleted: RepositoryId) -> Result<bool> {
+        let mut roots = self.metadata().scan_all(deleted.key::<Root>());
+        while let Some((_, root)) = roots.try_next().await? {
+            if !matches!(root.value.manifest, Manifest::Embedded(_)) {
+                return Ok(true);
+            }
+        }
+        let mut all = self.metadata().scan_all(deleted.key::<Remains>());
+        while let Some((_, remains)) = all.try_next().await? {
+            if self.awaits_a_sweep(&remains.value.root).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether a removed file has condemned chunks that a later sweep will take. A chunk's grace ends
+    /// later than its file's, and the cap may then hold it back.
+    pub(crate) async fn awaits_a_sweep(&self, root: &Root) -> Result<bool> {
+        if self.options.grace.is_zero() {
+            return Ok(false);
+        }
+        let Some(Needs { chunks, .. }) = self.needs_if_readable(root).await? else {
+            return Ok(false);
+        };
+        let keys = Vec::from_iter(chunks.keys().map(|it| PackRecord::key(self.metadata(), it)));
+        let records = self.metadata().get_many(&keys).await?;
+        self.effort.add_records(keys.len() as u64);
+        Ok(chunks.values().zip(records).any(|(needed, record)| {
+            record.is_some_and(|Versioned { value: record, .. }| {
+                !record.damaged
+                    && !record.condemned.intersection(needed).is_empty()
+                    && (!self.is_due(&record) || is_profitable(&record, &record.condemned))
+            })
+        }))
+    }
+
+    async fn needs_if_readable(&self, root: &Root) -> Result<Option<Needs>> {
+        match needs_of(self.store, &root.manifest, self.throttle).await {
+            Err(error) if error.as_failure_of_cell().is_none() => Err(error),
+            // To purge a file whose manifest cannot be read is how an operator gets runs going again.
+            needs => Ok(needs.ok().and_then(Result::ok)),
+        }
     }
 }

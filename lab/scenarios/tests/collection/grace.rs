@@ -183,3 +183,28 @@ async fn a_purge_that_a_deletion_overtakes_gets_a_404_only_if_it_took_nothing() 
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn what_the_cap_holds_back_can_be_undeleted_until_it_is_swept() -> Result<()> {
+    let site = Site::start().await?;
+    let (operator, files) = (&site.node.operator, [1, 2, 3].map(|seed| noise(seed, MIB)));
+    let (deleted, _) = site.model_with("deleted", &files[0]).await?;
+    let (purged, pointer) = site.model_with("purged", &files[1]).await?;
+    site.model_with("meant", &files[2]).await?.0.delete().await?;
+    deleted.delete().await?;
+    purged.purge(&pointer.sha256).await?;
+    // The first run only condemns, although the removals' own grace is over.
+    let run =
+        async |cap| operator.json(&["gc", "run", "--grace", "1ms", "--max-delete", cap]).await;
+    for _ in 0..2 {
+        assert_eq!(run("1KiB").await?["swept_packs"], 0);
+    }
+    assert_ne!(run("1KiB").await?["held_back_bytes"], 0);
+    operator.run(&["undelete", "ada/deleted"]).await?;
+    operator.run(&["undelete", "ada/purged", &pointer.sha256]).await?;
+
+    assert_eq!(run("unlimited").await?["swept_packs"], 1);
+    assert_eq!(run("unlimited").await?["cleared_repositories"], 1);
+    ensure_file(&deleted, "main", PATH, &files[0]).await?;
+    ensure_file(&purged, "main", PATH, &files[1]).await
+}
