@@ -5,7 +5,7 @@
 //! for at most a twentieth of the time, and only by a node that is being asked. That count is
 //! saved, so a node that has just started need not wait for its own.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use tessera_catalog::{Authority, RepositoryRecord};
 use tessera_metadata::{Key, Metadata, Partition, Record, Records};
 use tessera_objects::Layout;
 use tessera_runtime::Timestamp;
-use tessera_store::{Manifest, PackRecord, RepositoryId, Root, StoredLayout};
+use tessera_store::{Manifest, PackRecord, RepositoryId, Root, StoredLayout, Wanted};
 use tokio::time::Instant;
 
 use crate::Result;
@@ -59,7 +59,7 @@ pub struct Census {
     pub stored_bytes: u64,
     /// The share of those that collection has condemned, estimated by the number of chunks.
     pub condemned_bytes: u64,
-    /// With two copies, the packs that have only one outside lost cells, or none.
+    /// With two copies, the packs that have only one outside lost cells, or none, or a copy that has failed.
     #[serde(default)]
     pub one_copy_bytes: u64,
     /// The objects that records name in each cell, by its number.
@@ -188,7 +188,7 @@ impl CensusTaker {
 
         let (mut totals, (layout, _)) =
             (Census::default(), StoredLayout::read(&self.metadata).await?);
-        sample.iter().for_each(|(_, pack)| totals.add_pack(&pack.value, &layout));
+        sample.iter().for_each(|(_, pack)| totals.add_pack(&pack.value, &layout, false));
         Ok(Census {
             counted_at: Timestamp::now(),
             estimated: true,
@@ -220,9 +220,11 @@ impl CensusTaker {
         let (began, estate) = (Instant::now(), Mutex::new(Estate::default()));
         estate.lock().census.counted_at = Timestamp::now();
         let (layout, _) = StoredLayout::read(&self.metadata).await?;
+        let suspects = self.suspects(&layout).await?;
         let packs = self.metadata.scan_partitions([]).err_into();
-        let packs = packs
-            .try_for_each_concurrent(PARTITIONS_AT_ONCE, |it| count_packs(it, &layout, &estate));
+        let packs = packs.try_for_each_concurrent(PARTITIONS_AT_ONCE, |it| {
+            count_packs(it, &layout, &suspects, &estate)
+        });
         tokio::try_join!(self.count_all_files(&estate), packs.boxed())?;
         let estate = Arc::new(tessera_runtime::compute(|| estate.into_inner().ranked()).await);
         let next_due = began + SHORTEST_REST.max(began.elapsed() * REST_FACTOR);
@@ -232,6 +234,18 @@ impl CensusTaker {
             tracing::warn!(%error, "the count was not saved for other nodes");
         }
         Ok(census)
+    }
+
+    /// The packs with a copy that has failed. It stays on their records until its replacement is stored.
+    async fn suspects(&self, layout: &Layout) -> Result<HashSet<Vec<u8>>> {
+        let mut suspects = HashSet::new();
+        if layout.copies > 1 {
+            let mut all = self.metadata.scan_table::<Wanted>();
+            while let Some((key, wanted)) = all.try_next().await? {
+                suspects.extend(wanted.value.is_suspect.then(|| key.suffix().to_vec()));
+            }
+        }
+        Ok(suspects)
     }
 
     async fn save(&self, census: &Census) -> Result<()> {
@@ -294,21 +308,22 @@ async fn count_files(
 async fn count_packs(
     mut packs: Records<PackRecord>,
     layout: &Layout,
+    suspects: &HashSet<Vec<u8>>,
     estate: &Mutex<Estate>,
 ) -> Result<()> {
-    while let Some((_, pack)) = packs.try_next().await? {
-        estate.lock().census.add_pack(&pack.value, layout);
+    while let Some((key, pack)) = packs.try_next().await? {
+        estate.lock().census.add_pack(&pack.value, layout, suspects.contains(key.suffix()));
     }
     Ok(())
 }
 
 impl Census {
-    fn add_pack(&mut self, pack: &PackRecord, layout: &Layout) {
+    fn add_pack(&mut self, pack: &PackRecord, layout: &Layout, is_suspect: bool) {
         self.packs += 1;
         self.damaged_packs += u64::from(pack.damaged);
         self.distinct_bytes += pack.plain_bytes;
-        self.one_copy_bytes +=
-            pack.object_bytes * u64::from(layout.copies > 1 && pack.lacks_a_copy(layout));
+        self.one_copy_bytes += pack.object_bytes
+            * u64::from(layout.copies > 1 && (is_suspect || pack.lacks_a_copy(layout)));
         for cell in pack.copies().map(|copy| usize::from(copy.cell.0)) {
             self.cell_bytes.resize(self.cell_bytes.len().max(cell + 1), 0);
             self.cell_bytes[cell] += pack.object_bytes;

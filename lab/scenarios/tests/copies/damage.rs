@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use lab_driver::Protocol;
-use lab_s3::Fault;
+use lab_s3::{Fault, Verb};
 use lab_scenarios::files::MIB;
 use lab_scenarios::{ensure_file, eventually};
 
@@ -154,4 +154,19 @@ async fn a_repository_is_renamed_with_its_damaged_file() -> Result<()> {
     site.cells[0].edit(|objects| objects.insert(key, bytes));
     site.ensure_sound().await?;
     ensure_file(&renamed, &first.commit, "weights", &old).await
+}
+
+#[tokio::test]
+async fn a_copy_that_is_known_to_be_lost_does_not_count_until_it_is_replaced() -> Result<()> {
+    let site = Site::with_two_copies(2).await?;
+    site.push_files(0..1).await?;
+    site.until_each_pack_has_two_copies().await?;
+    site.cells[1].misbehave(|it| it.is_for_pack(Verb::Put).then_some(Fault::Full));
+    site.cells[1].lose_packs();
+    assert_eq!(site.node.operator.json(&["check"]).await?["failed_copies"], 1);
+    let one_copy = site.node.operator.status().await?["one_copy_bytes"].as_u64();
+    ensure!(one_copy >= Some(MIB as u64 / 2), "{one_copy:?}");
+    site.cells[1].behave();
+    site.until_each_pack_has_two_copies().await?;
+    site.ensure_sound().await
 }
