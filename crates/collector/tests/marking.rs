@@ -228,3 +228,25 @@ async fn a_collection_keeps_to_its_rate() -> Result<()> {
     assert!(report.seconds >= report.swept_packs as f64 - 1.0, "{report:?}");
     assert_swept_exactly_the_garbage(&store, &report).await
 }
+
+#[tokio::test]
+async fn a_check_names_more_files_than_a_partitions_record_holds() -> Result<()> {
+    let objects = Objects::in_memory();
+    let store = Store::new(Metadata::in_memory(1), objects.clone(), Default::default());
+    let repository = RepositoryId::new(Partition(0), "ada");
+    for number in 0..201 {
+        let mut bytes = vec![0; 4_096];
+        SmallRng::seed_from_u64(number).fill_bytes(&mut bytes);
+        let claim = DeclaredFile { size: bytes.len() as u64, sha256: None };
+        let body = stream::iter([Ok::<_, Infallible>(Bytes::from(bytes))]);
+        store.write(repository, claim, WriteOptions::default(), body).await?;
+    }
+    for (object, _) in objects.list(Cell(0), "").try_collect::<Vec<_>>().await? {
+        objects.delete(&object).await?;
+    }
+    let collector = collector(&store, Settings::default());
+    let damage = collector.check(Depth::Structure, &Throttle::default()).await?.damage;
+    assert_eq!((damage.count, damage.files.len()), (201, 201));
+    assert_eq!(collector.known_damage().await?.count, 201);
+    Ok(())
+}

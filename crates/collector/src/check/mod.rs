@@ -51,8 +51,11 @@ const LOG_PATIENCE: Duration = Duration::from_secs(10);
 
 const REMEMBERED_PACKS: usize = 10_000;
 
-/// The most damaged files that a report names.
-const NAMED_FILES: usize = 10_000;
+/// The most damaged files that a check names. Each takes some 300 bytes of memory.
+const NAMED_FILES: usize = 1_000_000;
+
+/// The same for the scrub's status, which is asked for often.
+const RECALLED_FILES: usize = 10_000;
 
 /// How thoroughly packs are checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -200,6 +203,7 @@ impl Collector {
         let mut all = Damage::default();
         for found in self.store.metadata().get_many(&keys).await?.into_iter().flatten() {
             all.add(found.value);
+            all.files.truncate(RECALLED_FILES);
         }
         Ok(all)
     }

@@ -8,13 +8,13 @@ use tessera_formats::{ChunkSet, MAX_PACK_CHUNKS};
 use tessera_metadata::{Key, Partition, Versioned};
 use tessera_store::{Manifest, PackRecord, RepositoryId, Retired, Root};
 
-use super::{Check, Damage, DamagedFile};
+use super::{Check, Damage, DamagedFile, NAMED_FILES};
 use crate::Result;
 use crate::manifest::{Needs, needs_of};
 use crate::partitions::RECORDS_AT_ONCE;
 
-/// The most damaged files that are named in one partition. Their record must fit a transaction.
-const NAMED_PER_PARTITION: usize = 200;
+/// The most damaged files that a partition's record names. It must fit a transaction.
+const RECORDED_PER_PARTITION: usize = 200;
 
 struct Finding {
     repository: RepositoryId,
@@ -40,15 +40,17 @@ impl Check<'_> {
         while let Some(finding) = verdicts.try_next().await? {
             files += 1;
             damage.count += u64::from(finding.is_some());
-            findings.extend(finding.filter(|_| findings.len() < NAMED_PER_PARTITION));
+            findings.extend(finding.filter(|_| findings.len() < NAMED_FILES));
         }
         for findings in findings.chunk_by(|a, b| a.repository == b.repository) {
             damage.files.extend(self.name(findings).await?);
         }
 
         let key = Key::<Damage>::new(partition);
-        if self.metadata().get(&key).await?.map(|known| known.value).unwrap_or_default() != damage {
-            self.metadata().put(&key, &damage).await?;
+        let first = damage.files.iter().take(RECORDED_PER_PARTITION).cloned().collect();
+        let record = Damage { count: damage.count, files: first };
+        if self.metadata().get(&key).await?.map(|known| known.value).unwrap_or_default() != record {
+            self.metadata().put(&key, &record).await?;
         }
         Ok((files, damage))
     }

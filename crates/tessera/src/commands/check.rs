@@ -119,6 +119,8 @@ pub(super) fn describe(Damage { count, files }: &Damage) -> String {
     let list = table(["REPOSITORY", "REF", "PATH", "SHA-256", "PROBLEM"], files.iter().map(row));
     match count - files.len() as u64 {
         0 => format!("Damaged files {count}\n\n{list}"),
-        more => format!("Damaged files {count}\n\n{list}and {more} more"),
+        more => format!(
+            "Damaged files {count}\n\n{list}and {more} more; `tessera check` names up to a million"
+        ),
     }
 }
