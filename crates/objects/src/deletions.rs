@@ -157,7 +157,7 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         let turns = &Semaphore::new(2 * REQUESTS_AT_ONCE);
         let look = |entry: ObjectKey| async move {
             let listed = self.read_entry(&entry).await?;
-            let remains = self.any_remains(listed.clone().unwrap_or_default(), turns).await?;
+            let remains = self.any_remains(cell, listed.clone().unwrap_or_default(), turns).await?;
             Ok::<_, Error>((entry, listed, remains))
         };
         for some in unmerged.chunks(REQUESTS_AT_ONCE) {
@@ -233,10 +233,21 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         Ok(())
     }
 
-    async fn any_remains(&self, deletions: Vec<Deletion>, turns: &Semaphore) -> Result<bool> {
+    /// An object in another cell that does not answer may remain. That is no failure of the `own` cell.
+    async fn any_remains(
+        &self,
+        own: Cell,
+        deletions: Vec<Deletion>,
+        turns: &Semaphore,
+    ) -> Result<bool> {
         let look = |deletion: Deletion| async move {
             let _turn = turns.acquire().await;
-            self.exists(&deletion.object).await
+            let cell = deletion.object.cell;
+            if cell == own {
+                return self.exists(&deletion.object).await;
+            }
+            let is_lost = self.layout().of(cell).is_lost && !self.is_retired(cell);
+            Ok(is_lost || self.exists(&deletion.object).await.unwrap_or(true))
         };
         let looks = stream::iter(deletions).map(look).buffer_unordered(REQUESTS_AT_ONCE);
         looks.boxed().try_any(std::future::ready).await

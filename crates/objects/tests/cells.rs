@@ -164,3 +164,24 @@ async fn with_two_copies_even_a_large_write_soon_leaves_a_stalled_cell() {
         assert_eq!(began.elapsed().as_secs(), seconds);
     }
 }
+
+#[tokio::test]
+async fn a_log_is_tidied_although_it_names_an_object_in_a_cell_that_fails() {
+    let settings = tessera_objects::S3Settings {
+        bucket: "cell".into(),
+        // Nothing can listen there.
+        endpoint: Some("http://127.0.0.1:0".into()),
+        access_key_id: Some("id".into()),
+        secret_access_key: Some("secret".into()),
+        ..Default::default()
+    };
+    let failing = Arc::new(tessera_objects::S3Bucket::new(settings).unwrap());
+    let sound = Arc::new(MemoryBucket::default());
+    let objects = Objects::new(Owner::default(), vec![sound.clone(), failing]);
+    let deletion = |cell| tessera_objects::Deletion { object: key(cell, "a"), successor: None };
+    objects.announce(&[deletion(0), deletion(1)]).await.unwrap();
+    let log = async || futures::TryStreamExt::try_collect::<Vec<_>>(sound.list("")).await.unwrap();
+    let before = log().await;
+    objects.tidy_deletion_log(Cell(0), Duration::ZERO).await.unwrap();
+    assert_eq!((before.len(), log().await), (1, before.clone()));
+}
