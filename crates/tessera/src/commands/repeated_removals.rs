@@ -72,7 +72,13 @@ pub(super) fn doubts(found: &Unreadable) -> String {
     lines + &String::from_iter(found.damaged_entries.iter().map(damaged))
 }
 
-pub(super) async fn repeat(store: &Store, catalog: &Catalog, found: &Unreadable) -> Result<()> {
+/// Returns the names of the repositories in which that cannot be undone.
+pub(super) async fn repeat(
+    store: &Store,
+    catalog: &Catalog,
+    found: &Unreadable,
+) -> Result<Vec<String>> {
+    let mut beyond_recall = Vec::new();
     for one in &found.forgotten {
         // Once the removal is repeated, another attempt would not find these.
         for entry in one.requests.iter().flat_map(|(at, removal)| audit_entries(*at, removal)) {
@@ -109,8 +115,31 @@ pub(super) async fn repeat(store: &Store, catalog: &Catalog, found: &Unreadable)
                 catalog.delete(ours).await?;
             }
         }
+        let can_be_undone = match &ours {
+            Some(ours) if one.is_deleted => catalog.may_come_back(ours.id).await?,
+            ours => ours.is_some(),
+        };
+        beyond_recall.extend((one.removes_anything() && !can_be_undone).then(|| one.name.clone()));
     }
-    Ok(())
+    Ok(beyond_recall)
+}
+
+/// What the operator can do about the `repeated` removals, if there are any.
+pub(super) fn way_back(repeated: usize, beyond_recall: &[String]) -> Option<String> {
+    let offer = "`tessera undelete` can bring back what was deleted or purged again";
+    let names = beyond_recall.join(", ");
+    let rest = if repeated > beyond_recall.len() {
+        format!(" For the others, {offer}.")
+    } else {
+        String::new()
+    };
+    match beyond_recall {
+        [] => (repeated > 0).then(|| format!("{offer}.")),
+        _ => Some(format!(
+            "What was removed again from these cannot be undeleted, since they are buckets or had not \
+             switched in the backup: {names}. To keep it, restore again with --bring-back.{rest}"
+        )),
+    }
 }
 
 fn audit_entries(at: Timestamp, Removal { name, by, what, .. }: &Removal) -> Vec<AuditEntry> {

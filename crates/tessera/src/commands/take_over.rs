@@ -111,6 +111,8 @@ impl Options {
 struct Settled {
     packs: Relinked,
     files: Unreadable,
+    /// The repositories in which a repeated removal cannot be undone.
+    beyond_recall: Vec<String>,
     revoked: u64,
     blocked: usize,
     narrowed: usize,
@@ -236,7 +238,7 @@ async fn settle(
     for line in repeated_removals::describe(&files.forgotten).0.iter().filter(|_| !output.json) {
         eprintln!("{line}");
     }
-    repeated_removals::repeat(store, &catalog, &files).await?;
+    let beyond_recall = repeated_removals::repeat(store, &catalog, &files).await?;
     collector.give_up(&files).await?;
     // A store with one group has gone back as a whole.
     let is_out_of_step =
@@ -258,11 +260,27 @@ async fn settle(
     }
     tessera_keyspace::skip_forgotten_epochs(store).await?;
     let public_on_the_hub = catalog.unswitched_kept_private().await?;
-    Ok(Settled { packs, files, revoked, blocked, narrowed: narrowed.repeated, public_on_the_hub })
+    Ok(Settled {
+        packs,
+        files,
+        beyond_recall,
+        revoked,
+        blocked,
+        narrowed: narrowed.repeated,
+        public_on_the_hub,
+    })
 }
 
 fn report(store: &Store, settled: Settled, output: Output) -> Value {
-    let Settled { packs: found, files, revoked, blocked, narrowed, public_on_the_hub } = settled;
+    let Settled {
+        packs: found,
+        files,
+        beyond_recall,
+        revoked,
+        blocked,
+        narrowed,
+        public_on_the_hub,
+    } = settled;
     let (lost, epoch) = (&files.lost, store.objects().owner().epoch);
     output.note(format!(
         "{} pack(s) had moved, {} file(s) were recovered, and {} were given up.",
@@ -277,8 +295,8 @@ fn report(store: &Store, settled: Settled, output: Output) -> Value {
         ));
     }
     let (_, repeated) = repeated_removals::describe(&files.forgotten);
-    if !repeated.is_empty() {
-        output.note("`tessera undelete` can bring back what was deleted or purged again.");
+    if let Some(way_back) = repeated_removals::way_back(repeated.len(), &beyond_recall) {
+        output.note(way_back);
     }
     if revoked > 0 {
         output
@@ -364,8 +382,8 @@ fn require_consent(
     if !doubts.is_empty() {
         message += &format!(
             "The log does not say what became of these:\n{doubts}If you go on, the named files and \
-             repositories are removed, and `tessera undelete` can bring them back. To keep a repository \
-             as the backup has it, give --bring-back and its name.\n"
+             repositories are removed. They can be undeleted, except in a bucket or a repository that \
+             had not switched in the backup. To keep a repository as the backup has it, give --bring-back and its name.\n"
         );
     }
     if !unknown.is_empty() {

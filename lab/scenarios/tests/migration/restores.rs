@@ -340,3 +340,22 @@ async fn the_verdicts_of_rounds_that_a_restore_forgets_hide_no_repository() -> R
     assert_eq!(world.migrate(&["verify"]).await?["repositories"], 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_restore_offers_no_undelete_for_a_repository_that_had_not_switched() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    park(&world).await?;
+    back_up(&world).await?;
+    world.migrate(&["start"]).await?;
+    world.wait().await?;
+    model.delete().await?;
+    lose_metadata(&mut world)?;
+    let (file, data) = (world.gateway.data().join("backup"), world.gateway.data());
+    let (file, data) = (file.to_string_lossy(), data.to_string_lossy());
+    let mut restore =
+        world.gateway.operator.command(&["backup", "restore", &file, "--data", &data])?;
+    let said = String::from_utf8(restore.output().await?.stderr)?;
+    ensure!(said.contains("cannot be undeleted") && !said.contains("can bring back"), "{said}");
+    Ok(())
+}
