@@ -49,6 +49,8 @@ struct Relinking<'a> {
     settled: Mutex<HashSet<u64>>,
     /// Hashes of the keys of the objects that are listed now, and that an interrupted attempt considered.
     listed_earlier: HashSet<u64>,
+    /// The objects that their cells cannot read. To find that out takes most of a minute.
+    unreadable: Mutex<HashSet<ObjectKey>>,
     progress: &'a TakeoverProgress,
 }
 
@@ -62,8 +64,14 @@ pub async fn relink(store: &Store, progress: &TakeoverProgress) -> Result<Relink
         // The log comes first. An object that is not in it now will never be deleted by an older node.
         let logged = store.objects().logged_deletions().map_ok(|it| (it.object, it.successor));
         let (logged, settled) = (logged.try_collect().await?, Mutex::default());
-        let mut relinking =
-            Relinking { store, logged, settled, listed_earlier: HashSet::new(), progress };
+        let mut relinking = Relinking {
+            store,
+            logged,
+            settled,
+            listed_earlier: HashSet::new(),
+            unreadable: Mutex::default(),
+            progress,
+        };
         relinking.consider_all().await?;
 
         for partition in metadata.partitions().skip(accounted) {
@@ -162,7 +170,8 @@ impl Relinking<'_> {
                     .extend((bytes != record.object_bytes).then_some(pack));
                 break;
             }
-            let front = self.store.objects().get(&object, 0..bytes.min(Table::MAX_BYTES.into()));
+            let front =
+                self.store.objects().get_or_blame(&object, 0..bytes.min(Table::MAX_BYTES.into()));
             let table = unless_gone(front.await)?.and_then(|front| Table::of_pack(pack, &front));
             let Some(table) = table.filter(|table| table.object_bytes() == bytes) else { break };
             let stands = self.stands(&record.object).await?;
@@ -226,6 +235,9 @@ impl Relinking<'_> {
 
     /// An object that its cell cannot read exists, and makes its pack doubtful.
     async fn exists(&self, object: &ObjectKey) -> Result<bool> {
+        if self.unreadable.lock().contains(object) {
+            return Ok(true);
+        }
         let objects = self.store.objects();
         let found = match objects.exists(object).await {
             // Only a read of all of it tells an object that fails from an outage.
@@ -234,6 +246,7 @@ impl Relinking<'_> {
         };
         if let Err(ObjectsError::Unreadable { .. }) = found {
             self.progress.done().relinked.doubtful.extend(Intent::pack_of(object));
+            self.unreadable.lock().insert(object.clone());
             return Ok(true);
         }
         Ok(unless_gone(found)?.unwrap_or(false))
@@ -263,7 +276,7 @@ impl Relinking<'_> {
             return Ok(Some(object.clone()));
         }
         let objects = self.store.objects();
-        let Some(content) = unless_gone(objects.get(object, 0..bytes).await)? else {
+        let Some(content) = unless_gone(objects.get_or_blame(object, 0..bytes).await)? else {
             return Ok(None);
         };
         let (prefix, ending) = (Intent::prefix_of(pack), format!("{:032x}", random::<u128>()));

@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 
-use crate::{Error, Result};
+use crate::{Error, Result, S3Settings};
 
 /// The bytes of an object, in any number of parts.
 pub type Payload = object_store::PutPayload;
@@ -34,7 +34,12 @@ pub trait Bucket: Send + Sync + 'static {
     /// whoever asks for all of it, with `0..u64::MAX`.
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes>;
 
-    /// The same for a reader who could share another's read. Where that would spare the disks, it fails
+    /// The same, but any range that keeps failing while the bucket works is [`Error::Unreadable`].
+    async fn get_or_blame(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
+        self.get(name, range).await
+    }
+
+    /// Like [`Self::get`], for a reader who could share another's read. Where that would spare the disks, it fails
     /// at once, as [`Error::Busy`].
     async fn get_unless_busy(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         self.get(name, range).await
@@ -50,6 +55,11 @@ pub trait Bucket: Send + Sync + 'static {
     /// The name and size of every object whose name starts with `prefix`, in no promised order.
     /// It never misses an object that stands from its first poll to its last.
     fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>>;
+
+    /// Signs with the keys in `settings` from now on, if those name this bucket. Returns whether they are new.
+    fn reload_keys(&self, _settings: &S3Settings) -> Result<bool> {
+        Ok(false)
+    }
 
     /// Whether its calls cross a network, so that one can hang while another would be answered.
     fn is_remote(&self) -> bool {

@@ -183,7 +183,7 @@ impl LogInventory {
     }
 
     async fn check_entry(&self, name: &str, entry: &Entry) -> Result<LogCheck> {
-        let (mut sound, mut damaged) = (None, Vec::new());
+        let (mut sound, mut damaged, mut failure) = (None, Vec::new(), None);
         for &cell in &entry.holders {
             let copy = ObjectKey { cell, name: name.to_owned() };
             let read = async || within(self.patience, cell, self.objects.get_whole(&copy)).await;
@@ -196,10 +196,16 @@ impl LogInventory {
                 Ok(content) if passes_its_checksum(name, &content) => sound = Some((copy, content)),
                 Ok(_) => damaged.push(cell),
                 Err(Error::NotFound { .. }) => {}
+                // That is how some stores answer for rot, and to write a sound copy again harms nothing.
+                Err(error @ (Error::Unavailable { .. } | Error::Unreadable { .. })) => {
+                    damaged.push(cell);
+                    failure = Some(error);
+                }
                 Err(error) => return Err(error),
             }
         }
         let Some((source, content)) = sound else {
+            failure.map_or(Ok(()), Err)?;
             return Ok(LogCheck {
                 mended: 0,
                 damaged: Vec::from_iter(damaged.first().map(|_| name.to_owned())),

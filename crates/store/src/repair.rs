@@ -176,7 +176,11 @@ impl Store {
         }
         let mut lengths = Vec::new();
         while lengths.len() < ATTEMPTS && !found.has_all(wanted) {
-            let answer = self.fetch_object(object).await?;
+            let answer = match self.objects().get_whole(object).await {
+                // The bucket has made its own attempts.
+                Err(tessera_objects::Error::Unreadable { .. }) => return Ok((found, None)),
+                answer => if_found(answer)?,
+            };
             lengths.push(answer.as_ref().map(|bytes| bytes.len() as u64));
             if let Some(bytes) = answer {
                 found.take_from(*pack, bytes, wanted).await;
@@ -195,14 +199,15 @@ impl Store {
         object: &ObjectKey,
         wanted: &ChunkSet,
     ) -> Result<()> {
-        let front = if_found(self.objects().get(object, 0..record.table_bytes.into()).await)?;
+        let front =
+            if_found(self.objects().get_or_blame(object, 0..record.table_bytes.into()).await)?;
         if let Some(table) = front.and_then(|front| Table::of_pack(*pack, &front)) {
             found.add_table(table, wanted).await;
         }
         let Some(table) = &found.table_for(record.object_bytes).cloned() else { return Ok(()) };
         let reads = Vec::from_iter(found.missing(table, wanted).iter().map(|number| async move {
             let span = table.entries()[number as usize].stored.clone();
-            let stored = if_found(self.objects().get(object, span).await)?;
+            let stored = if_found(self.objects().get_or_blame(object, span).await)?;
             Ok::<_, Error>(stored.map(|stored| PackReader::of_span(table, &[number], vec![stored])))
         }));
         let mut reads = stream::iter(reads).buffer_unordered(CHUNKS_AT_ONCE);

@@ -63,7 +63,12 @@ impl Store {
         parse: impl Fn(Table, Bytes) -> F,
     ) -> Result<Option<T>> {
         for _ in 0..ATTEMPTS {
-            let Some(bytes) = self.fetch_object(object).await? else { continue };
+            let answer = match self.objects().get_whole(object).await {
+                // The bucket has made its own attempts.
+                Err(ObjectsError::Unreadable { .. }) => break,
+                answer => if_found(answer)?,
+            };
+            let Some(bytes) = answer else { continue };
             let Some(table) = table_of(pack, &bytes).await else { continue };
             if let Some(parsed) = parse(table, bytes).await {
                 return Ok(Some(parsed));
@@ -133,11 +138,6 @@ impl Store {
             }
         }
         Ok(unread)
-    }
-
-    /// One answer of the object store, which may be short. `None` if it found no such object.
-    pub(crate) async fn fetch_object(&self, object: &ObjectKey) -> Result<Option<Bytes>> {
-        if_found(self.objects().get_whole(object).await)
     }
 }
 

@@ -412,3 +412,17 @@ async fn a_cell_that_deletes_slowly_keeps_no_old_imprints() -> Result<()> {
     let left = || site.cells[1].edit(|all| all.keys().filter(|key| is_an_imprint(key)).count());
     eventually("the old ones have gone", async || Ok(left() <= 2)).await
 }
+
+#[tokio::test]
+async fn an_added_cell_gets_its_own_new_key_wherever_its_section_stands() -> Result<()> {
+    let (site, new) = (Site::start(1).await?, S3::start().await?);
+    site.run(&["cell", "add", Config::new("", &[&new])?.arguments()[1]]).await?;
+    let sections = new.section().replace("\"key\"", "\"rotated\"") + &site.sections();
+    site.config.rewrite(&(settings(&site.data) + &sections), &[])?;
+    let has_new_key = |cell: &S3| cell.requests().iter().any(|(it, _)| it.access_key == "rotated");
+    eventually("the new key is used", async || Ok(has_new_key(&new))).await?;
+    site.push_files(0..8).await?;
+    site.ensure_sound().await?;
+    ensure!(!has_new_key(&site.cells[0]), "a cell was given another's key");
+    Ok(())
+}

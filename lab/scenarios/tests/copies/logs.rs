@@ -163,3 +163,20 @@ async fn a_write_to_the_legacy_hub_is_logged_in_the_slower_cell_too() -> Result<
     let is_logged = async || Ok(entries(&slow, "markers/hub-writes/") > 0);
     eventually("the slower cell has the entry", is_logged).await
 }
+
+#[tokio::test]
+async fn a_check_replaces_a_copy_of_an_entry_that_its_cell_cannot_read() -> Result<()> {
+    let site = Site::with_two_copies(2).await?;
+    site.model().purge(&site.push("a.bin", &noise(1, MIB)).await?).await?;
+    site.until_each_pack_has_two_copies().await?;
+    let mut is_rewritten = false;
+    let is_entry = |key: &&String| key.starts_with("markers/files/");
+    let key = site.cells[0].edit(|objects| objects.keys().find(is_entry).cloned());
+    site.cells[0].misbehave(move |it| {
+        let is_it = Some(&it.key) == key.as_ref();
+        is_rewritten |= is_it && it.verb == Verb::Put;
+        (is_it && !is_rewritten).then_some(Fault::Unavailable)
+    });
+    assert_eq!(site.node.operator.json(&["check"]).await?["logs"]["mended"], 1);
+    Ok(())
+}

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use lab_cluster::{Minio, Node};
 use lab_s3::Config;
+use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{ensure_file, eventually};
 use tempfile::TempDir;
-use tessera_objects::{Checksum, S3Bucket, S3Settings, conformance};
+use tessera_objects::{Bucket, Checksum, Error, S3Bucket, S3Settings, conformance};
 
 use crate::{COLLECT, Site, overlapping_files, refused, settings};
 
@@ -19,19 +20,48 @@ fn section(minio: &Minio, bucket: &str, secret: &str) -> String {
     )
 }
 
+fn open(minio: &Minio, bucket: &str, checksum: Checksum) -> Result<S3Bucket> {
+    Ok(S3Bucket::new(S3Settings {
+        bucket: bucket.into(),
+        endpoint: Some(minio.url.clone()),
+        access_key_id: Some(Minio::ACCESS_KEY_ID.into()),
+        secret_access_key: Some(Minio::SECRET_ACCESS_KEY.into()),
+        checksum,
+        ..S3Settings::default()
+    })?)
+}
+
+#[tokio::test]
+async fn an_object_that_has_rotted_on_minio_is_unreadable_wherever_the_rot_lies() -> Result<()> {
+    let minio = Minio::start(&["cell"]).await?;
+    let bucket = open(&minio, "cell", Checksum::Md5)?;
+    for name in ["early", "late", "sound"] {
+        bucket.put(name, noise(1, 3 * MIB).into()).await?;
+    }
+    for (name, place) in [("early", MIB / 2), ("late", 5 * MIB / 2)] {
+        let versions = std::fs::read_dir(minio.data().join("cell").join(name))?;
+        let mut parts = versions.flatten().map(|it| it.path().join("part.1"));
+        let part = parts.find(|it| it.exists()).context("no part")?;
+        let mut bytes = std::fs::read(&part)?;
+        bytes[place] ^= 1;
+        std::fs::write(part, bytes)?;
+    }
+    let (early, late, chunk) = tokio::join!(
+        bucket.get("early", 0..u64::MAX),
+        bucket.get("late", 0..u64::MAX),
+        bucket.get_or_blame("late", MIB as u64..3 * MIB as u64),
+    );
+    for read in [early, late, chunk].map(|it| it.map(drop)) {
+        ensure!(matches!(read, Err(Error::Unreadable { .. })), "{read:?}");
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn minio_keeps_the_contract_of_a_bucket_with_either_checksum() -> Result<()> {
     let minio = Minio::start(&["md5", "crc"]).await?;
     for (bucket, checksum) in [("md5", Checksum::Md5), ("crc", Checksum::Crc64Nvme)] {
-        let bucket = S3Bucket::new(S3Settings {
-            bucket: bucket.into(),
-            endpoint: Some(minio.url.clone()),
-            access_key_id: Some(Minio::ACCESS_KEY_ID.into()),
-            secret_access_key: Some(Minio::SECRET_ACCESS_KEY.into()),
-            checksum,
-            ..S3Settings::default()
-        })?;
-        let bucket = Arc::new(bucket);
+        let bucket = Arc::new(open(&minio, bucket, checksum)?);
         conformance::run(bucket.clone(), bucket).await;
     }
     Ok(())

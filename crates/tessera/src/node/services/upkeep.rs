@@ -41,7 +41,7 @@ impl Wiring<'_> {
         if settings.config.is_some() {
             self.workers.spawn(crate::node::cell_keys::keep_reloading(
                 settings.clone(),
-                engines.opened_buckets(),
+                store.objects().clone(),
             ));
         }
         if self.is_worker {

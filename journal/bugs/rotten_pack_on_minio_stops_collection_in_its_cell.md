@@ -1,0 +1,11 @@
+# One rotten pack on MinIO stops collection in its cell
+
+**Found by.** A test of collection and cells, on real processes.
+
+**How it showed.** Each run took the whole cell for failing, and never emptied its trash.
+
+**Cause.** That of [rotten_copy_on_minio_is_never_replaced](rotten_copy_on_minio_is_never_replaced.md).
+
+**Fix.** The same.
+
+**Test.** `an_object_that_has_rotted_on_minio_is_unreadable_wherever_the_rot_lies`.
