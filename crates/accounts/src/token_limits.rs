@@ -65,6 +65,11 @@ impl Accounts {
         Ok(ceiling.map(|it| it.value.reads_only_in).unwrap_or_default())
     }
 
+    /// Whether the operator has set any limit on this token.
+    pub async fn has_ceiling(&self, id: TokenId) -> Result<bool> {
+        Ok(self.metadata.get(&self.ceiling_key(id)).await?.is_some())
+    }
+
     pub(crate) async fn change_ceiling<R: Record + Clone + Default + PartialEq>(
         &self,
         key: &Key<R>,

@@ -85,7 +85,8 @@ pub(crate) async fn spaces(
     }
 }
 
-/// A change of settings that has one which Tessera lacks, and not the default branch.
+/// A change of settings, unless it is of the default branch. That of the visibility alone is passed on only with
+/// one of the hub's own tokens.
 pub(crate) async fn settings(
     State(gateway): State<Shared>,
     (Asking(caller), audit): (Asking, Audit),
@@ -103,8 +104,9 @@ pub(crate) async fn settings(
     let whole = Whole::read(request, &gateway).await?;
     let asked: Value = parse_json(&whole.body)?;
     let is_ours = |key: &String| matches!(key.as_str(), "private" | "visibility");
+    let has_legacy_token = caller.token().is_some_and(|it| it.adoption.is_some());
     if !asked["defaultBranch"].is_null()
-        || asked.as_object().is_none_or(|it| it.keys().all(is_ours))
+        || asked.as_object().is_none_or(|it| it.keys().all(|key| is_ours(key) && !has_legacy_token))
     {
         return Ok(next.run(whole.request()).await);
     }

@@ -274,7 +274,7 @@ impl Hub {
             let permit = match asked {
                 Access::Write if access == Access::Read => continue,
                 Access::Write
-                    if !caller.may_at_most(asked, &name.to_string(), origin_of(repository)) =>
+                    if !self.hub_may_let_write(caller, name, origin_of(repository)).await? =>
                 {
                     continue;
                 }
@@ -298,6 +298,21 @@ impl Hub {
             true => Err(hidden(caller, name)),
             false => unless_gone(refusal_to_read(caller, repository)).await,
         }
+    }
+
+    /// Whether the legacy hub's yes to a write would count. What it has said or shown of a role is only a guess
+    /// about one repository, but a limit of the operator's stands.
+    pub(crate) async fn hub_may_let_write(
+        &self,
+        caller: &Caller,
+        name: &RepositoryName,
+        origin: Origin,
+    ) -> Result<bool> {
+        let name = name.to_string();
+        Ok(caller.may_at_most(Access::Write, &name, origin)
+            || caller.relies_on_legacy_hub(Access::Write, &name, origin)
+                && !(caller.has_lowered_role() || caller.is_provisional())
+                && !hold(|| self.accounts.has_ceiling(caller.token_id())).await?)
     }
 
     /// Like [`Self::admit`], where Tessera has authority. A legacy token must have been tried there.

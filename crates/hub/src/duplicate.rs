@@ -85,7 +85,7 @@ impl Hub {
             return Ok(false);
         }
         // A copy there would take no room until it was imported.
-        if caller.may_at_most(Access::Write, &to.to_string(), Origin::Legacy)
+        if caller.may_at_most(Access::Read, &to.to_string(), Origin::Legacy)
             && hold(|| self.store.quota_bytes(to.owner())).await?.is_some()
         {
             return Ok(false);

@@ -63,7 +63,8 @@ impl Hub {
             // The legacy hub judges its own token, for as long as repositories are made there.
             let is_for_the_hub = match self.upstream() {
                 Some(upstream)
-                    if caller.may_at_most(Access::Write, &name.to_string(), Origin::Legacy) =>
+                    if caller.may_at_most(Access::Read, &name.to_string(), Origin::Legacy)
+                        && self.hub_may_let_write(caller, name, Origin::Legacy).await? =>
                 {
                     !hold(|| upstream.is_started()).await?
                 }

@@ -80,6 +80,11 @@ pub trait LegacyHub: Send + Sync + 'static {
         access: Access,
     ) -> Result<bool>;
 
+    /// Whether it would take a credential's commit. Leave to upload may be meant only for a pull request.
+    async fn takes_commits(&self, credential: &Credential, name: &RepositoryName) -> Result<bool> {
+        self.allows(credential, name, Access::Write).await
+    }
+
     /// Tries a user's token on a few repositories of one owner, of which `also` is one.
     async fn probe(&self, token: &str, owner: &str, also: Option<&RepositoryName>)
     -> Result<Probe>;
@@ -93,6 +98,15 @@ pub trait LegacyHub: Send + Sync + 'static {
     /// One page of all repositories of a kind, oldest first.
     async fn repositories(
         &self,
+        kind: Kind,
+        owner: Option<&str>,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Listed>>;
+
+    /// The same, of those that the hub lists to this credential.
+    async fn listed_to(
+        &self,
+        credential: &Credential,
         kind: Kind,
         owner: Option<&str>,
         cursor: Option<Cursor>,

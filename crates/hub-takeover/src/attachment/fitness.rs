@@ -1,7 +1,8 @@
 //! Whether the legacy hub can be asked where a ref stands, by a write that it must refuse.
 //!
-//! The hub is tried once, in a scratch repository, when the answer is first needed. So to attach a node
-//! and to plan write nothing there. One trial cannot show that no replica is ever stale, and no check rests on that.
+//! The hub is tried once, in a scratch repository, when the answer is first needed, or else at the first start.
+//! So to attach a node and to plan write nothing there.
+//! One trial cannot show that no replica is ever stale, and no check rests on that.
 //!
 //! Invariant (saved): from format level five, no such write goes to a user's repository unless the hub
 //! has refused it in the trial, and has made none since.
@@ -15,7 +16,7 @@ use tessera_legacy::{self as legacy, Flaw, LegacyHub};
 use tessera_metadata::{FormatLevel, Key, Metadata, Record};
 use tessera_migration::{EVERY_REPOSITORY, HOME, Waivers};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Error, Obstacle, Reason, Result};
 
@@ -23,6 +24,8 @@ use crate::{Error, Obstacle, Reason, Result};
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(60);
 /// Each trial makes a repository, and a request that is held asks again at once.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(5);
+/// How long the first start waits for a trial. No check of a switch rests on its result.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
 /// What the trial found. Any change of the hub's addresses removes it.
 #[derive(Serialize, Deserialize)]
@@ -75,13 +78,19 @@ impl Fitness {
         self.require_waived(&name.to_string(), &problem).await
     }
 
-    /// Tries a hub again if it has shown a flaw, and fails if it still has one that is not waived.
+    /// Tries a hub unless it has passed, and fails if it has a flaw that is not waived.
     pub(crate) async fn require_no_flaw(&self) -> Result<()> {
-        let Some(Some(_)) = self.stored(false).await? else { return Ok(()) };
-        match self.verdict(true).await? {
-            Ok(Some(flaw)) => self.require_waived(EVERY_REPOSITORY, &flaw.to_string()).await,
-            _ => Ok(()),
-        }
+        let flaw = match timeout(LONGEST_WAIT, self.verdict(true)).await {
+            Ok(verdict) => verdict?.ok().flatten(),
+            Err(_) => {
+                tracing::warn!(
+                    "the legacy hub is slow to take commits, so its test goes on meanwhile"
+                );
+                self.stored(false).await?.flatten()
+            }
+        };
+        let Some(flaw) = flaw else { return Ok(()) };
+        self.require_waived(EVERY_REPOSITORY, &flaw.to_string()).await
     }
 
     async fn require_waived(&self, repository: &str, problem: &str) -> Result<()> {
@@ -136,6 +145,7 @@ impl Fitness {
                 Err(error.into())
             }
             Ok(found) => {
+                found.inspect(|flaw| tracing::warn!("the legacy hub {flaw}"));
                 let found = Tried(found);
                 self.metadata.put(&Key::new(HOME), &found).await?;
                 Ok(Ok(found.0))

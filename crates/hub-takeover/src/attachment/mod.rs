@@ -18,18 +18,19 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{Catalog, RepositoryName, RepositoryRecord};
+use tessera_catalog::{Catalog, Repository, RepositoryName, RepositoryRecord};
 use tessera_jobs::Signal;
 use tessera_legacy::LegacyHub;
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
-use tessera_migration::{Control, HOME};
+use tessera_migration::{Control, HOME, Waivers};
 use tessera_store::Store;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::attachment::sample::{holds, sample};
 use crate::rights::stored_tokens::StoredTokens;
-use crate::{Cause, Error, MAX_ATTEMPTS, OrphanedCopies, Result};
+use crate::switch::progress::ProgressRecords;
+use crate::{Cause, Error, MAX_ATTEMPTS, Obstacle, OrphanedCopies, Reason, Result};
 
 const POLL: Duration = Duration::from_secs(1);
 /// How long a hub at a new address has to show that it is the store's.
@@ -282,6 +283,17 @@ impl Attachment {
                     unswitched.join(", ")
                 ));
             }
+            let unswept = self.some_unswept().await?;
+            if !unswept.is_empty() {
+                return refuse(&format!(
+                    "legacy tokens have not been tried on some repositories, and would be refused there for \
+                     good. If the hub has gone for good, give those users new tokens, or state the old ones' \
+                     scope with `tessera migrate import-tokens --only`. Then run `tessera migrate waive NAME \
+                     {}` for each, beginning with: {}",
+                    Reason::Denied,
+                    unswept.join(", ")
+                ));
+            }
             if let Some(name) = self.find_sole_copy().await? {
                 return refuse(&format!(
                     "our copy of {name} is set aside, and nothing could reach it afterwards: salvage \
@@ -311,6 +323,27 @@ impl Attachment {
     async fn find_sole_copy(&self) -> Result<Option<RepositoryName>> {
         let copies = OrphanedCopies { store: &self.store, catalog: &self.catalog }.list().await?;
         Ok(copies.into_iter().find(|it| it.cause != Cause::Renamed).map(|it| it.repository))
+    }
+
+    /// Some repositories that await their sweep, and for which the operator has not accepted that.
+    async fn some_unswept(&self) -> Result<Vec<String>> {
+        let (metadata, catalog) = (self.metadata.clone(), self.catalog.clone());
+        let waivers = Waivers::by_identity(metadata.clone(), ProgressRecords { metadata, catalog });
+        let mut found = Vec::new();
+        let mut records = self.metadata.scan_table::<RepositoryRecord>();
+        while found.len() < MOST_NAMED
+            && let Some((key, Versioned { value: record, version })) = records.try_next().await?
+        {
+            if record.awaits_trials && !record.deleted && record.grants.is_none() {
+                let name = String::from_utf8_lossy(key.suffix()).parse()?;
+                let name = Repository { name, record, version }.for_trials().name.to_string();
+                let doubt = vec![Obstacle::new(Reason::Denied, "")];
+                if !waivers.apply(&name, doubt).await?.standing.is_empty() {
+                    found.push(name);
+                }
+            }
+        }
+        Ok(found)
     }
 
     /// Some repositories that have not switched, each as its name and its id on the hub.

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{Caller, Origin};
+use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{Error as CatalogError, RepositoryName};
 use tessera_hub::upstream::origin_of;
 use tessera_hub::{Error, Filter, Hub, Page, Result, Summary};
@@ -123,7 +123,7 @@ impl Forwarding {
         let found = after.find(list, cursor).await?;
         let (mut page, mut passed) = found.ok_or(CatalogError::InvalidCursor)?;
         loop {
-            let rest = &page.repositories[passed..];
+            let rest = (&page, passed);
             if let Some(last) = self.add_listed(hub, list, caller, rest, limit, items).await? {
                 let passed = page.repositories.iter().take_while(|it| it.name != last).count() + 1;
                 let following = match ListCursor::reaches_beyond(&page, passed) {
@@ -148,24 +148,24 @@ impl Forwarding {
         }
     }
 
-    /// Adds those of `theirs` that are to be shown. Returns the last, if it has reached the `limit`.
+    /// Adds those of a page, after the `passed`, that are to be shown. Returns the last, if it has reached the `limit`.
     async fn add_listed(
         &self,
         hub: &Hub,
         list: &LegacyList<'_>,
         caller: &Caller,
-        theirs: &[legacy::Repository],
+        (page, passed): (&LegacyPage, usize),
         limit: usize,
         items: &mut Vec<Summary>,
     ) -> Result<Option<RepositoryName>> {
-        let theirs =
-            Vec::from_iter(theirs.iter().filter(|it| list.filter.finds(&it.name)).cloned());
+        let theirs = page.repositories[passed..].iter().filter(|it| list.filter.finds(&it.name));
+        let (theirs, mut own_list) = (Vec::from_iter(theirs.cloned()), None);
 
         // The records are read after the list, as the forwarding rule requires.
         let names: Vec<_> = theirs.iter().map(|it| &it.name).collect();
         let records = list.migration.rule.records_after_listing(&names).await?;
         for (theirs, record) in theirs.into_iter().zip(records) {
-            let last = theirs.name.clone();
+            let (last, is_private_there) = (theirs.name.clone(), theirs.private);
             let mut summary = summarise(theirs);
             let same = record.as_ref();
             let same = same.filter(|ours| ours.authority.legacy_id() == Some(&summary.incarnation));
@@ -188,9 +188,24 @@ impl Forwarding {
                     summary.modified_at = head.credible_date().unwrap_or(ours.created_at);
                 }
             }
-            if !summary.private
-                || hub.may_list(caller, &summary.name, origin, switched.as_ref()).await?
+            let mut is_shown = !summary.private
+                || hub.may_list(caller, &summary.name, origin, switched.as_ref()).await?;
+            // Until its switch, the hub decides what its own tokens see.
+            if !is_shown
+                && is_private_there
+                && switched.is_none()
+                && caller.relies_on_legacy_hub(Access::Read, &last.to_string(), origin)
+                && let Some(secret) = caller.secret()
             {
+                if own_list.is_none() {
+                    let (rights, is_first) = (&list.migration.rights, page.cursor.is_none());
+                    let listed =
+                        rights.listed_to(secret, list.filter, &page.repositories, is_first);
+                    own_list = Some(listed.await?);
+                }
+                is_shown = own_list.as_ref().is_some_and(|it| it.contains(&summary.incarnation));
+            }
+            if is_shown {
                 items.push(summary);
                 if items.len() == limit {
                     return Ok(Some(last));

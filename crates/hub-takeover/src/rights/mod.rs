@@ -7,7 +7,7 @@
 //! | Question | Files |
 //! |---|---|
 //! | Whose is a token? | `tokens`, `new_tokens`, `read_budget`, `stored_tokens`, `name_conflicts`, `earlier_tokens` |
-//! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations`, `rechecks` |
+//! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations`, `rechecks`, `own_lists` |
 //! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `unsupported_scopes` |
 //! | Has it ended? | `revocations`, `revalidation`, `suspect_refusals`, `outage` |
 //! | May the operator lower its user's role? | `roles` |
@@ -19,6 +19,7 @@ mod late_trials;
 pub(crate) mod name_conflicts;
 pub(crate) mod new_tokens;
 mod outage;
+mod own_lists;
 pub(crate) mod permission_checks;
 pub(crate) mod read_budget;
 mod rechecks;
@@ -54,6 +55,7 @@ use crate::rights::first_uses::FirstUses;
 use crate::rights::late_trials::Rounds;
 use crate::rights::new_tokens::NewTokens;
 use crate::rights::outage::Answers;
+use crate::rights::own_lists::Bookmarks;
 use crate::rights::permission_checks::PermissionChecks;
 use crate::rights::read_budget::ReadBudget;
 use crate::rights::rechecks::Rechecks;
@@ -86,6 +88,7 @@ pub(crate) struct TokenRights {
     pub(crate) confirmations: Arc<Confirmations>,
     pub(crate) rechecks: Arc<Rechecks>,
     pub(crate) answers: Arc<Answers>,
+    pub(crate) bookmarks: Arc<Bookmarks>,
     pub(crate) first_uses: Arc<FirstUses>,
     pub(crate) permits: Arc<PermissionChecks>,
     pub(crate) exceptions: Arc<Exceptions>,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, TokenId};
 use tessera_catalog::{Repository, RepositoryRecord};
-use tessera_hub::upstream::Permit;
+use tessera_hub::upstream::{Permit, origin_of};
 use tessera_legacy::Credential;
 use tessera_migration::is_legacy;
 use tessera_runtime::ErrorKind;
@@ -105,15 +105,26 @@ impl TokenRights {
             return Ok(Permit::Granted);
         }
         let (name, began) = (repository.name.to_string(), Instant::now());
-        if !self.is_allowed(&Credential::User(secret.to_owned()), repository, access).await? {
+        let user = Credential::User(secret.to_owned());
+        let is_beyond_its_role =
+            access == Access::Write && !caller.may_at_most(access, &name, origin_of(repository));
+        if !self.is_allowed(&user, repository, access).await?
+            || is_beyond_its_role && !self.legacy.takes_commits(&user, &repository.name).await?
+        {
             drop(first);
             if caller.may(access, &name, Origin::Legacy) {
                 self.doubt(question, secret, repository).await;
             }
             return Ok(Permit::Refused);
         }
-        if repository.private && !caller.may_at_most(Access::Read, &name, Origin::Legacy) {
-            match self.exceptions.note_guest(&repository.name, caller.token_id()).await {
+        if is_beyond_its_role && caller.name() == repository.name.owner() {
+            // It was taken to only read, for want of a repository of its user's own to try it on.
+            self.ask_about(secret, Some(&repository.name)).await?;
+        }
+        if is_beyond_its_role
+            || repository.private && !caller.may_at_most(Access::Read, &name, Origin::Legacy)
+        {
+            match self.exceptions.note_guest(&repository.name, caller.token_id(), access).await {
                 // Reads go on while the metadata is full. A later one makes the note.
                 Err(error) if error.kind() == ErrorKind::Full => return Ok(Permit::Granted),
                 noted => noted?,

@@ -1,7 +1,7 @@
 //! Legacy tokens whose rights only the legacy hub can tell, and which a switch would therefore end.
 //!
 //! There are two kinds: a token that the hub allows less than its user, and a token that the hub lets
-//! into a private repository although its user is not among the owners. Each is listed under the owner
+//! do more in one repository than its user's role gives. Each is listed under the owner
 //! concerned, so a switch finds them with one read. A missing entry can only cost a token its rights.
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -40,12 +40,17 @@ impl Exceptions {
 
     /// Notes a token that may do less than its user in an owner's repositories.
     pub(crate) async fn note_limited(&self, owner: &str, token: TokenId) -> Result<()> {
-        self.note(self.list(owner, ""), token).await
+        self.note(self.list(owner, "").with(token), token).await
     }
 
-    /// Notes a token that may read a private repository although its user does not act for the owner.
-    pub(crate) async fn note_guest(&self, name: &RepositoryName, token: TokenId) -> Result<()> {
-        self.note(self.list(name.owner(), &name.to_string()), token).await
+    /// Notes a token that has this access to a repository although its user's role does not give it.
+    pub(crate) async fn note_guest(
+        &self,
+        name: &RepositoryName,
+        token: TokenId,
+        access: Access,
+    ) -> Result<()> {
+        self.note(self.guest_key(name, token, access), token).await
     }
 
     /// Names the first few tokens that would lose rights in a repository. Nobody loses the right to read a
@@ -71,13 +76,17 @@ impl Exceptions {
             if !is_guest && !token.needs_trials() && !token.is_namesake_of(name.owner()) {
                 self.metadata.delete(&key).await?;
             }
+            let writes = key == self.guest_key(name, id, Access::Write);
             let loses = |access| {
                 let had = caller.may_at_most(access, &full_name, Origin::Legacy)
-                    || access == Access::Read && is_guest;
+                    || is_guest && (writes || access == Access::Read);
                 had && !caller.may(access, &full_name, Origin::Legacy)
             };
-            if loses(Access::Write) || is_private && loses(Access::Read) {
-                named.push(format!("{id} of {}", token.user));
+            let words = format!("{id} of {}", token.user);
+            if (loses(Access::Write) || is_private && loses(Access::Read))
+                && !named.contains(&words)
+            {
+                named.push(words);
             }
         }
         Ok((!named.is_empty()).then(|| {
@@ -86,12 +95,16 @@ impl Exceptions {
         }))
     }
 
-    async fn note(&self, list: Key<Exception>, token: TokenId) -> Result<()> {
-        let key = list.with(token);
+    async fn note(&self, key: Key<Exception>, token: TokenId) -> Result<()> {
         if self.metadata.get(&key).await?.is_none() {
             self.metadata.put(&key, &Exception { token }).await?;
         }
         Ok(())
+    }
+
+    fn guest_key(&self, name: &RepositoryName, token: TokenId, access: Access) -> Key<Exception> {
+        let key = self.list(name.owner(), &name.to_string()).with(token);
+        if access == Access::Write { key.with("writes") } else { key }
     }
 
     fn list(&self, owner: &str, repository: &str) -> Key<Exception> {

@@ -93,6 +93,25 @@ impl LegacyHub for HttpHub {
         self.list(&Credential::Operator, kind, owner, cursor).await
     }
 
+    async fn listed_to(
+        &self,
+        credential: &Credential,
+        kind: Kind,
+        owner: Option<&str>,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Listed>> {
+        self.list(credential, kind, owner, cursor).await
+    }
+
+    async fn takes_commits(&self, credential: &Credential, name: &RepositoryName) -> Result<bool> {
+        let url = self.api(name, &["preupload", "main"]);
+        let request = self.clients.reads.post(url).json(&json!({ "files": [] }));
+        match self.read::<Value>(credential, request).await {
+            Err(Error::Refused(_)) => Ok(false),
+            answer => answer.map(|_| true),
+        }
+    }
+
     async fn spaces(&self, cursor: Option<Cursor>) -> Result<Option<Page<String>>> {
         let (first, is_first) =
             ((self.url(&["api", "spaces"]), &[("limit", PAGE_ITEMS)][..]), cursor.is_none());

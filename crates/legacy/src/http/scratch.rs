@@ -2,7 +2,7 @@
 //!
 //! No listing or description passes such a repository on, so one that is left behind is never shown or migrated.
 
-use tessera_catalog::{CommitId, Kind, RefName, RepositoryName};
+use tessera_catalog::{CommitId, DEFAULT_BRANCH, Kind, RefName, RepositoryName};
 use tessera_hub::upstream::Creation;
 use tessera_runtime::random;
 
@@ -26,9 +26,10 @@ impl HttpHub {
         let name = within(&*owner).or_else(|_| within(OWNER)).map_err(Error::unknown)?;
         let creation = Creation { private: Some(true), options: Default::default(), copy_of: None };
         self.write(OPERATOR, &name, &Write::Create(creation)).await?;
-        let found = match self.find_flaw(&name).await {
+        let trust_refs = !self.lists_false_refs(&name).await;
+        let found = match self.find_flaw(&name, trust_refs).await {
             // One false answer is no flaw.
-            Ok(Some(_)) => self.find_flaw(&name).await,
+            Ok(Some(_)) => self.find_flaw(&name, trust_refs).await,
             found => found,
         };
         let deleted = self.write(OPERATOR, &name, &Write::Delete).await;
@@ -41,12 +42,23 @@ impl HttpHub {
         found
     }
 
-    async fn find_flaw(&self, name: &RepositoryName) -> Result<Option<Flaw>> {
+    /// Whether the list of refs contradicts the branch before anything has been written. It then shows nothing
+    /// about lag, and each switch refuses such a list by itself.
+    async fn lists_false_refs(&self, name: &RepositoryName) -> bool {
+        let main = self.revision(OPERATOR, name, DEFAULT_BRANCH);
+        let (Ok(listed), Ok(main)) = futures::join!(self.refs(OPERATOR, name), main) else {
+            return false;
+        };
+        main.commit.is_some_and(|head| !listed.contains(&(RefName::main(), head)))
+    }
+
+    async fn find_flaw(&self, name: &RepositoryName, trust_refs: bool) -> Result<Option<Flaw>> {
         let branches = async || match self.refs(OPERATOR, name).await {
             Err(error) if error.absent() == Some(Absent::Repository) => Ok(Vec::new()),
             refs => refs,
         };
-        let branch = branches().await?.pop().map_or_else(RefName::main, |(branch, _)| branch);
+        let listed = branches().await?.pop().filter(|_| trust_refs);
+        let branch = listed.map_or_else(RefName::main, |(branch, _)| branch);
         let content = random::<u64>().to_string().into();
         let commit = Write::Commit(NewCommit {
             branch: branch.short().to_owned(),
@@ -58,7 +70,7 @@ impl HttpHub {
         let head = self.write(OPERATOR, name, &commit).await?.expect("a commit has an id");
         let (listed, described) =
             futures::join!(branches(), self.revision(OPERATOR, name, branch.short()));
-        let is_fresh = listed?.contains(&(branch.clone(), head))
+        let is_fresh = (listed?.contains(&(branch.clone(), head)) || !trust_refs)
             && match described {
                 Err(error) if error.absent().is_some() => false,
                 described => described?.commit == Some(head),

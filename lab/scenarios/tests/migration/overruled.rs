@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use axum::response::IntoResponse;
 use lab_cluster::Lie;
 use lab_driver::Client;
 use lab_scenarios::eventually;
@@ -10,11 +11,14 @@ use reqwest::Method;
 use serde_json::json;
 use tokio::time::sleep;
 
+use crate::front::Asked;
 use crate::grants::show;
-use crate::rights::{SHORT_MEMORY, ensure_closed, ensure_readable, is_refused, secret, through};
+use crate::rights::{
+    SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
+};
 use crate::trials::limit_cat;
 use crate::withdrawn::{CAT, is_whoami, with_cat};
-use crate::world::{BOB, Setup, World, status, write_note};
+use crate::world::{BOB, Setup, World, ensure_refused, status, texts, write_note};
 
 const LIFETIME: Duration = Duration::from_secs(2);
 const TWO_SECONDS: &[&str] = &["--legacy-token-lifetime=2s"];
@@ -149,4 +153,125 @@ async fn the_gate_of_a_private_repository_is_named_until_it_is_waived() -> Resul
     world.switch_all().await?;
     world.turn_off().await?;
     ensure_readable(&world.model("ada/release")).await
+}
+
+#[tokio::test]
+async fn a_listing_shows_a_guest_and_a_limited_token_what_the_hub_does() -> Result<()> {
+    for page_size in ["--page-size=2", "--page-size=100"] {
+        let legacy = &[
+            "--user=cat:hf_cat:lab",
+            "--narrow-tokens=hf_cat:lab/b,hf_cat:lab/h",
+            "--guests=bob:lab/d,bob:lab/i",
+            page_size,
+        ];
+        let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+        for name in 'a'..='j' {
+            world.direct(&format!("lab/{name}")).create(!"acefg".contains(name)).await?;
+        }
+        for token in [CAT, BOB] {
+            for query in ["/api/models", "/api/models?author=lab&limit=3"] {
+                let listed = async |url: &str| {
+                    anyhow::Ok(texts(
+                        &Client::new(url).token(token).list(query).await?.into(),
+                        "id",
+                    ))
+                };
+                let (there, here) =
+                    (listed(&world.legacy.url).await?, listed(&world.gateway.url).await?);
+                ensure!(
+                    there.len() == 7 && here == there,
+                    "{token} is shown {here:?}, not {there:?}"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_first_start_tries_a_hub_that_nothing_has_probed() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("ada/model").await?;
+    let is_revision = |_: &_, path: &str| path.contains("scratch") && path.contains("/revision/");
+    let _stale = liar.tell(Lie::edit(is_revision, |it| it["sha"] = "1".repeat(40).into()));
+    ensure_refused(world.migrate(&["start"]).await, &["does not show a write at once"])
+}
+
+#[tokio::test]
+async fn a_reading_member_makes_her_first_repository_and_keeps_it() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--reading-members=cat:lab"];
+    let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "lab/one").await?;
+    let own = through(&world, CAT, "cat/first");
+    own.create(true).await?;
+    write_note(&own, "before").await?;
+    ensure!(is_refused(through(&world, CAT, "lab/two").create(true).await));
+    world.switch_all().await?;
+    world.turn_off().await?;
+    write_note(&own, "after").await?;
+    ensure!(is_refused(write_note(&through(&world, CAT, "lab/one"), "mine").await));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_writer_by_a_grant_commits_and_blocks_the_switch() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--user=cat:hf_capped:lab"];
+    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "lab/hers").await?;
+    secret(&world, "lab/proposals").await?;
+    let _reader = liar.tell(Lie::edit(is_whoami, |it| {
+        if it["name"] == "cat" {
+            it["orgs"][0]["roleInOrg"] = "read".into();
+        }
+    }));
+    write_note(&through(&world, CAT, "lab/hers"), "mine").await?;
+    import(&world, "hf_capped cat lab", &["--read-only"]).await?;
+    ensure!(is_refused(write_note(&through(&world, "hf_capped", "lab/hers"), "mine").await));
+    // Here the hub would take her uploads, but only for a pull request.
+    let _proposals =
+        liar.tell(Lie::refuse(|_, path| path.contains("proposals/preupload"), 403, ""));
+    ensure!(is_refused(write_note(&through(&world, CAT, "lab/proposals"), "mine").await));
+    world.migrate(&["start"]).await?;
+    world.blocked_by("unknown-rights").await?;
+    Ok(write_note(&through(&world, CAT, "lab/hers"), "still").await.map(drop)?)
+}
+
+#[tokio::test]
+async fn an_owner_hides_a_repository_before_its_switch() -> Result<()> {
+    let answer = |asked: Asked| async {
+        match asked.path().ends_with("/settings") && asked.head.method == Method::PUT {
+            true => Ok(axum::Json(json!({ "by": "the hub" })).into_response()),
+            false => asked.forward().await,
+        }
+    };
+    let (world, _front) = World::with_front(Setup::default(), answer).await?;
+    let model = world.old_model("ada/oops").await?;
+    let hiding = model.client().request(Method::PUT, &model.api("settings"));
+    let reply = hiding.json(&json!({ "private": true })).send().await?.error_for_status()?;
+    ensure!(reply.text().await?.contains("the hub"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_detach_names_the_repositories_in_which_no_token_has_been_tried() -> Result<()> {
+    let mut world = World::start().await?;
+    secret(&world, "ada/last").await?;
+    let sweep = world.worker.gates.close("sweep-before-trials")?;
+    world.migrate(&["start"]).await?;
+    sweep.reached().await?;
+    let detach = async || world.migrate(&["detach", "--unverified"]).await;
+    eventually("the listing has ended", async || {
+        Ok(ensure_refused(detach().await, &["have not switched"]).is_err())
+    })
+    .await?;
+    world.legacy.process.kill();
+    let detach = async || world.migrate(&["detach", "--unverified"]).await;
+    ensure_refused(detach().await, &["models/ada/last", "import-tokens"])?;
+    import(&world, "hf_ada ada", &["--only=ada"]).await?;
+    world.migrate(&["waive", "models/ada/last", "denied"]).await?;
+    detach().await?;
+    world.worker.process.kill();
+    crate::attachment::restart_with(&mut world.gateway, None).await?;
+    eventually("it serves", async || Ok(ensure_readable(&world.model("ada/last")).await.is_ok()))
+        .await
 }

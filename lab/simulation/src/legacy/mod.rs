@@ -162,6 +162,17 @@ impl LegacyHub for Link {
         .await
     }
 
+    /// Every user here is a member, and is shown the same.
+    async fn listed_to(
+        &self,
+        _: &Credential,
+        kind: RepositoryKind,
+        owner: Option<&str>,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Listed>> {
+        self.repositories(kind, owner, cursor).await
+    }
+
     async fn repository(&self, name: &RepositoryName) -> Result<Repository> {
         self.read(
             "repository",
