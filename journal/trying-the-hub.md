@@ -24,6 +24,7 @@ Without probes, every other check takes the careful side: a commit is sent altho
 | Only at `migrate start` | Gateways probe from the cut-in on, which may be months earlier. |
 | At the first probe, and at the first `start` | Built, and undone. Two scripts of earlier bugs broke: one holds every commit during `start`, and one makes every list of refs false and expects `start` to go on. No check needs the finding until a probe is due. |
 | At the first probe | Chosen. `start` tries again only a hub that has failed, and stops if it fails again. A hub that is never probed is never tried. |
+| At the first probe, and at the first `start`, which waits only so long | [Replaces that](bugs/start_never_tries_the_hub.md). |
 
 ## What else was decided
 

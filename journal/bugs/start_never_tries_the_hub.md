@@ -1,0 +1,15 @@
+# The first start never tried the hub
+
+**How it showed.** `migrate start` went on, and everything switched, on a hub whose reads lag. The manual says that it is refused.
+
+**Found by.** A test of rights during a migration.
+
+**Cause.** The hub was tried only when some request needed a probe.
+
+**Fix.** The first start tries a hub that has not passed yet. [That had been built and undone](../trying-the-hub.md), for two reasons, which are now met. A hub that holds commits is waited for only 20 s, and its trial then goes on and is logged. And a list of refs that contradicts the branch before any write is not taken for lag, since each switch refuses such a list by itself.
+
+**Test.** `the_first_start_tries_a_hub_that_nothing_has_probed`.
+
+**Cost.** The first start takes 13 more requests.
+
+**What remains.** Between the cut-in and the start, a writer's `paths-info` still meets a hub that hides the parent before the operator does. A head is not yet confirmed by git.
