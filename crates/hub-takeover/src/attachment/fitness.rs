@@ -15,6 +15,7 @@ use tessera_catalog::RepositoryName;
 use tessera_legacy::{self as legacy, Flaw, LegacyHub};
 use tessera_metadata::{FormatLevel, Key, Metadata, Record};
 use tessera_migration::{EVERY_REPOSITORY, HOME, Waivers};
+use tessera_runtime::patiently;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -80,11 +81,12 @@ impl Fitness {
 
     /// Tries a hub unless it has passed, and fails if it has a flaw that is not waived.
     pub(crate) async fn require_no_flaw(&self) -> Result<()> {
-        let flaw = match timeout(LONGEST_WAIT, self.verdict(true)).await {
-            Ok(verdict) => verdict?.ok().flatten(),
-            Err(_) => {
+        let trial = patiently(LONGEST_WAIT, |_| true, || self.verdict(true));
+        let flaw = match timeout(LONGEST_WAIT, trial).await {
+            Ok(Ok(verdict)) => verdict.ok().flatten(),
+            Ok(Err(_)) | Err(_) => {
                 tracing::warn!(
-                    "the legacy hub is slow to take commits, so its test goes on meanwhile"
+                    "the legacy hub was too slow or unsteady for its test to end in time"
                 );
                 self.stored(false).await?.flatten()
             }

@@ -16,6 +16,8 @@ use crate::{
 const OPERATOR: &Credential = &Credential::Operator;
 /// The owner, if the hub does not say whose the operator's token is.
 const OWNER: &str = "tessera";
+/// How often a flaw must show if failures have a part in it.
+const MOST_ROUNDS: usize = 8;
 
 #[tessera_runtime::boxed]
 impl HttpHub {
@@ -26,12 +28,7 @@ impl HttpHub {
         let name = within(&*owner).or_else(|_| within(OWNER)).map_err(Error::unknown)?;
         let creation = Creation { private: Some(true), options: Default::default(), copy_of: None };
         self.write(OPERATOR, &name, &Write::Create(creation)).await?;
-        let trust_refs = !self.lists_false_refs(&name).await;
-        let found = match self.find_flaw(&name, trust_refs).await {
-            // One false answer is no flaw.
-            Ok(Some(_)) => self.find_flaw(&name, trust_refs).await,
-            found => found,
-        };
+        let found = self.find_lasting_flaw(&name).await;
         let deleted = self.write(OPERATOR, &name, &Write::Delete).await;
         if deleted.is_err_and(|error| error.absent() == Some(Absent::Repository)) {
             return Err(Error::NotSent { reason: "another node is trying it too".into() });
@@ -40,6 +37,20 @@ impl HttpHub {
             self.delete_leftovers(name.owner()).await.ok();
         }
         found
+    }
+
+    /// One false answer is no flaw, and a hub that fails requests at random has none.
+    async fn find_lasting_flaw(&self, name: &RepositoryName) -> Result<Option<Flaw>> {
+        let (trust_refs, mut plain_rounds, mut found) =
+            (!self.lists_false_refs(name).await, 0, None);
+        for _ in 0..MOST_ROUNDS {
+            let (flaw, is_plain) = self.find_flaw(name, trust_refs).await?;
+            (found, plain_rounds) = (flaw, plain_rounds + usize::from(is_plain));
+            if found.is_none() || plain_rounds == 2 {
+                break;
+            }
+        }
+        Ok(found)
     }
 
     /// Whether the list of refs contradicts the branch before anything has been written. It then shows nothing
@@ -52,7 +63,12 @@ impl HttpHub {
         main.commit.is_some_and(|head| !listed.contains(&(RefName::main(), head)))
     }
 
-    async fn find_flaw(&self, name: &RepositoryName, trust_refs: bool) -> Result<Option<Flaw>> {
+    /// The flag says that no failure or denial had a part in the finding.
+    async fn find_flaw(
+        &self,
+        name: &RepositoryName,
+        trust_refs: bool,
+    ) -> Result<(Option<Flaw>, bool)> {
         let branches = async || match self.refs(OPERATOR, name).await {
             Err(error) if error.absent() == Some(Absent::Repository) => Ok(Vec::new()),
             refs => refs,
@@ -70,7 +86,9 @@ impl HttpHub {
         let head = self.write(OPERATOR, name, &commit).await?.expect("a commit has an id");
         let (listed, described) =
             futures::join!(branches(), self.revision(OPERATOR, name, branch.short()));
-        let is_fresh = (listed?.contains(&(branch.clone(), head)) || !trust_refs)
+        let listed = listed?;
+        let was_shown = described.is_ok() && !listed.is_empty();
+        let is_fresh = (listed.contains(&(branch.clone(), head)) || !trust_refs)
             && match described {
                 Err(error) if error.absent().is_some() => false,
                 described => described?.commit == Some(head),
@@ -89,7 +107,7 @@ impl HttpHub {
             Err(Error::Refused(_)) => false,
             made => made.map(|_| true)?,
         };
-        Ok(match objections {
+        let flaw = match objections {
             _ if is_made_again || objections.contains(&Some(Objection::Nothing)) => {
                 Some(Flaw::MakesAnyWrite)
             }
@@ -97,7 +115,8 @@ impl HttpHub {
                 (!is_fresh).then_some(Flaw::StaleReads)
             }
             _ => Some(Flaw::HidesParent),
-        })
+        };
+        Ok((flaw, was_shown && !objections.contains(&None)))
     }
 
     /// Those of nodes that have died in a trial. One that is still at it begins again.
