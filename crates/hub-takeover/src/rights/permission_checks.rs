@@ -10,6 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, TokenId};
 use tessera_catalog::{Repository, RepositoryRecord};
@@ -109,7 +110,7 @@ impl TokenRights {
         let is_beyond_its_role =
             access == Access::Write && !caller.may_at_most(access, &name, origin_of(repository));
         if !self.is_allowed(&user, repository, access).await?
-            || is_beyond_its_role && !self.legacy.takes_commits(&user, &repository.name).await?
+            || is_beyond_its_role && !self.may_commit(secret, repository).await?
         {
             drop(first);
             if caller.may(access, &name, Origin::Legacy) {
@@ -231,6 +232,14 @@ impl TokenRights {
             && repository.gated
             && allows(&Credential::Anonymous, access).await?;
         Ok(!is_unproven || allows(user, Access::Write).await?)
+    }
+
+    /// Whether a token that may upload may commit too. The hub's word that it only reads stands.
+    async fn may_commit(&self, secret: &str, repository: &Repository) -> Result<bool> {
+        let user = Credential::User(secret.to_owned());
+        let takes_commits = self.legacy.takes_commits(&user, &repository.name);
+        let (identity, takes_commits) = try_join(self.legacy.whoami(secret), takes_commits).await?;
+        Ok(takes_commits && identity.is_some_and(|it| !it.reads_only))
     }
 
     /// The hub has refused what the token's record allows, and after the switch that record alone
