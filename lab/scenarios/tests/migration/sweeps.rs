@@ -202,3 +202,22 @@ async fn the_sweep_of_many_tokens_holds_up_no_other_switch() -> Result<()> {
     let _outage = liar.tell(Lie::refuse(|_, _| true, 503, ""));
     Ok(write_note(&through(&world, "hf_user7", "lab/c"), "mine").await.map(drop)?)
 }
+
+#[tokio::test]
+async fn a_waiver_that_comes_as_a_sweep_ends_leaves_no_mark() -> Result<()> {
+    let (mut world, liar) = with_three().await?;
+    show(&world, CAT).await?;
+    let sweep = world.worker.gates.close("sweep-before-trials")?;
+    let blocking = world.worker.gates.close("sweep-before-blocking")?;
+    world.migrate(&["start", "--repository", "lab/c"]).await?;
+    sweep.reached().await?;
+    let _limit = limit_cat(&liar);
+    sweep.open();
+    blocking.reached().await?;
+    world.migrate(&["waive", "*", "unknown-rights"]).await?;
+    blocking.open();
+    world.wait().await?;
+    // Where the mark is left, every legacy token needs the hub.
+    world.legacy.process.kill();
+    ensure_readable(&world.model("lab/c")).await
+}
