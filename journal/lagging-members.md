@@ -10,7 +10,7 @@ Without a fault, the group carries 1.67 times that load. After it, `673b733c` st
    etcd applies its log in one goroutine, which then gets almost no time: 3 to 5 entries a second during the fault.
 2. **Dearer requests.** The guard skipped the turn of a member whose status took over 100 ms. Followers synced 0.1–0.9 times a second instead of over twice, and allocated 270–390 kB for a request instead of 110, because etcd 3.4 copies its buffer of unsynced puts for each.
    That buffer keeps its size after a sync, unless the sync had nothing to write.
-3. **Probes.** A slow write is followed by probes, which went to the followers first. Each is an entry of the log, and they put the followers over 1,000 entries behind, where they get no turns at all.
+3. **Probes.** A slow write is followed by probes, which went to the followers first. Each is an entry of the log. During the fault the followers fell over 1,000 entries behind, where they get no turns at all. That probes did this is inferred, and was not counted.
 
 ## The first trial
 
@@ -53,24 +53,34 @@ All of this changes only when a request is sent. A batch is closed after its res
 
 ## Every run
 
-A second counts as recovered if 90% of its requests were answered within 2 s. The machine's 32 cores were shared, at a load of 45 to 95. New builds had `opt-level=1`, and `673b733c` was a release build.
+A second counts as recovered if 90% of its requests were answered within 2 s. The machine's 32 cores were shared, at a load of about 45 to 95. New builds had `opt-level=1`, and `673b733c` was a release build.
 
 | Build | Share of the quota | Recovered after | On time, failed, in 30 s | Most entries behind at the fault's end |
 |---|---|---|---|---|
 | `673b733c` | 65% | never | 35%, 28% | 1,098 |
+| | 90% | never | 41%, 53% | 193, and 5,306 later |
 | First, in which probes began with a follower | 65% | 1 s | 99%, 0 | 430 |
 | | 88% | 5 s, 4 s | 95%, 0; 96%, 0 | 1,758; 491 |
-| Final | 88% | 4 s | 96%, 0 | 303 |
+| Final | 65% | 2 s | 98%, 0 | 482 |
+| | 88% | 4 s | 96%, 0 | 303 |
+| | 90% | **17 s** | 81%, 0 | 37, and 570 later |
+| | 65%, with no fault | | 100%, 0 | 0 |
+
+One more run of the final build, at 65%, had every request on time from 20 to 35 s after the fault, and measured nothing else.
+
+**The aim was 5 s, and the run at 90% missed it.** Its members in fact used 94% before the fault, and lost their leader during it. For 10 s afterwards the log grew by 630 to 1,040 entries a second, where 120 are usual.
+We did not trace whether those were probes, writes sent again or reads through the log. That is the next thing to count.
 
 ## Costs, and what remains
 
 - Calls take longer while a group is strained: each may rest for a second. The loss of a leader is then noticed later, by up to three such pauses.
+- Without a fault, a request costs etcd 14 or 15 calls, against 13 in the runs of `673b733c`. Other changes lie between the two, and we did not trace it.
 - A member with a backlog gets two requests for a snapshot in each turn.
-- During the fault, with a quarter of the quota, only 10–30% of requests are on time, as before. The reads' first requests still take the followers' time, and nothing refuses work.
+- During the fault, with a quarter of the quota, only 7–27% of requests are on time, against 5–17% before, and 2–28% fail. The reads' first requests still take the followers' time, and nothing refuses work.
 - Nothing was tried on many machines, and the parts were not measured one by one again.
 
 ## Wrong guesses
 
 - That reads needed a shared poll. They had one.
 - That keeping every sync suffices. It spared failures, but never brought recovery.
-- That probes through followers sustain the collapse. They do not, but they deepen the lag while the fault lasts.
+- That probes through followers sustain the collapse. They do not, though they seem to deepen the lag while the fault lasts.

@@ -28,6 +28,7 @@ A write that the mark turns away, and not etcd, shows that the alarm has ended. 
 
 **Tests.** `a_write_that_an_alarm_refused_does_not_return_after_a_crash`, and `health_reports_a_group_at_its_quota_until_the_quota_is_raised`.
 The script of this name used `etcdctl` on a bare member, so no change of ours could make it hold. The first test replaces it: it takes the same steps, with the writes made by our engine.
+With a node process making them, the member went from revision 18 to 20 by its restart under `673b733c`, and stayed at 19 with the fix.
 
 **Cost.** Each refusal takes one more entry of the log, and the first batches after an alarm are sent twice.
 
