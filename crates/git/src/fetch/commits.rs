@@ -178,6 +178,7 @@ impl History {
         let mut seen = BTreeSet::from_iter(if within.is_empty() { from } else { within });
         let mut queue = VecDeque::from_iter(seen.iter().map(|id| (*id, 1)));
         let (mut ends, mut news, mut starts) = (request.shallow.clone(), Vec::new(), tips.to_vec());
+        let mut new_ends = Vec::new();
         while let Some((id, depth)) = queue.pop_front() {
             let (parents, mut is_an_end) = (self.commit(id).await?.parents, false);
             for parent in parents {
@@ -190,13 +191,17 @@ impl History {
                 }
             }
             if is_an_end && ends.insert(id) {
-                news.push(format!("shallow {id}"));
+                new_ends.push(id);
             } else if !is_an_end && ends.remove(&id) {
                 news.push(format!("unshallow {id}"));
                 starts.push(id);
             }
         }
-        Ok((self.reach(&starts, &ends).await?, news))
+        // An end may lie behind a merge that is one too. A client that was told of it would later claim to have it.
+        let all = self.reach(&starts, &ends).await?;
+        let new_ends = new_ends.iter().filter(|id| all.contains(id));
+        let news = new_ends.map(|id| format!("shallow {id}")).chain(news).collect();
+        Ok((all, news))
     }
 
     async fn is_left_out(

@@ -178,6 +178,22 @@ async fn a_shallow_clone_is_deepened_as_gits_own_server_does_it() -> Result<()> 
 }
 
 #[tokio::test]
+async fn a_clone_that_ends_at_a_merge_can_fetch_what_lies_behind_it() -> Result<()> {
+    let it = Native::start().await?;
+    let script = r#"git checkout -q --orphan new; git branch -M main
+        on() { export GIT_COMMITTER_DATE="$((1500000000 + $1)) +0000"; }
+        on 1; git commit -q --allow-empty -m Old; git checkout -qb side
+        on 11; git commit -q --allow-empty -m Side; git checkout -q main
+        on 12; git merge -q --no-ff -m Merge side
+        git push -qf origin main side; url=$(git remote get-url origin); cd ..
+        for step in --unshallow --deepen=1 'origin side:side'; do
+            rm -rf copy; git clone -q --shallow-since=1500000010 $url copy
+            git -C copy fetch -q $step; git -C copy fsck --no-dangling
+        done"#;
+    it.clone("").await?.run(script).await.map(drop)
+}
+
+#[tokio::test]
 async fn the_text_of_a_pointer_is_saved_only_as_a_large_file() -> Result<()> {
     let it = Native::start().await?;
     it.model.push(Protocol::WholeFile, "main", WEIGHTS, weights(1)).await?;
