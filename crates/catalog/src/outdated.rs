@@ -2,10 +2,13 @@
 //!
 //! On request it finds the uploads that no commit names, too.
 //!
+//! An inline file whose text is a pointer holds the file that it points to, since a clone gets that one.
+//!
 //! History is read once. Afterwards only what has moved is read, so a search that a commit has
 //! overtaken is quick to repeat. Files only ever leave the result.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -159,6 +162,7 @@ impl Catalog {
         }
         naming.sort_by_key(|head| (head.date, head.height));
         let (mut files, mut inline, mut seen) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+        let (mut short, mut pointed_to) = (BTreeSet::new(), BTreeSet::new());
         for head in naming {
             let (tree, mut bytes) = (self.tree(repository, head.tree), 0);
             tree.visit_unseen(&mut seen, usize::MAX, |path, file| {
@@ -168,7 +172,8 @@ impl Catalog {
                     let path = path.to_owned();
                     files.insert(sha256, OutdatedFile { sha256, size, path, committed_at });
                 } else if !file.lfs && inline.insert(sha256) {
-                    bytes += 2 * size_of::<Sha256>();
+                    bytes += 4 * size_of::<Sha256>();
+                    short.extend(file.may_be_a_pointer().then_some(sha256));
                 }
             })
             .await?;
@@ -177,6 +182,13 @@ impl Catalog {
         let (mut roots, mut other_uploads) = (pin!(self.store.all_roots(repository)), Vec::new());
         while !only_reached && let Some((sha256, root)) = roots.try_next().await? {
             if root.inline || files.contains_key(&sha256) || inline.contains(&sha256) {
+                continue;
+            }
+            // They are read only once some upload seems uncommitted.
+            if !short.is_empty() {
+                pointed_to = self.pointed_to_by_inline(repository, take(&mut short)).await?;
+            }
+            if pointed_to.contains(&sha256) {
                 continue;
             }
             charge(ITEM_BYTES).await;
@@ -322,8 +334,17 @@ impl Catalog {
     /// Inline files count too, since a purge goes by content.
     async fn spare(&self, outdated: &mut Outdated, tree: TreeId) -> Result<()> {
         let Outdated { repository, files, searched_nodes, .. } = outdated;
-        let tree = self.tree(*repository, tree);
-        tree.visit_unseen(searched_nodes, usize::MAX, |_, file| _ = files.remove(&file.sha256))
-            .await
+        let (tree, mut short) = (self.tree(*repository, tree), BTreeSet::new());
+        tree.visit_unseen(searched_nodes, usize::MAX, |_, file| {
+            files.remove(&file.sha256);
+            short.extend(file.may_be_a_pointer().then_some(file.sha256));
+        })
+        .await?;
+        if !files.is_empty() {
+            for sha256 in self.pointed_to_by_inline(*repository, short).await? {
+                files.remove(&sha256);
+            }
+        }
+        Ok(())
     }
 }

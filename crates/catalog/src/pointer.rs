@@ -4,7 +4,7 @@
 //! hash and size. But a pointer that was imported from git may have other line ends or further
 //! keys. Its length has a record of its own, so that trees stay as they are for all other files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use tessera_store::RepositoryId;
 
 use crate::{BlobId, Catalog, File, Result};
 
+const READ_AT_ONCE: usize = 1000;
 const VERSIONS: [&str; 3] = [
     "https://git-lfs.github.com/spec/v1",
     "https://hawser.github.com/spec/v1",
@@ -84,13 +85,35 @@ impl File {
         pointed(&String::from_utf8_lossy(content))
     }
 
+    /// Whether it is inline, and has the length of a pointer.
+    pub(crate) fn may_be_a_pointer(&self) -> bool {
+        !self.lfs && Self::POINTER_BYTES.contains(&self.size)
+    }
+
     /// Whether it is a large file whose pointer is not the one that git-lfs would write.
     pub fn has_unusual_pointer(&self) -> bool {
         self.lfs && *self != Self::lfs(self.sha256, self.size)
     }
 }
 
+#[tessera_runtime::boxed]
 impl Catalog {
+    /// The large files that a clone gets in place of these inline ones. A legacy hub's listing may call a pointer
+    /// an inline file, and so may a commit of an earlier release.
+    pub(crate) async fn pointed_to_by_inline(
+        &self,
+        repository: RepositoryId,
+        inline: BTreeSet<Sha256>,
+    ) -> Result<BTreeSet<Sha256>> {
+        let mut large = BTreeSet::new();
+        for some in Vec::from_iter(inline).chunks(READ_AT_ONCE) {
+            let roots = self.store.roots(repository, some).await?.into_iter().flatten();
+            let texts = self.store.read_together(&Vec::from_iter(roots)).await?;
+            large.extend(texts.iter().filter_map(|text| Some(File::pointed_to_by(text)?.0)));
+        }
+        Ok(large)
+    }
+
     /// The lengths of the unusual pointers among these files. If there is none, nothing is read.
     pub async fn pointer_lengths(
         &self,

@@ -11,7 +11,7 @@ use tessera_catalog::{
 use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 
-use crate::World;
+use crate::{World, proposal, put};
 
 const MONTH: Duration = Duration::from_hours(30 * 24);
 const WEEK: Retention = Retention { keep_last: None, keep_days: NonZeroU32::new(7) };
@@ -109,4 +109,27 @@ async fn the_files_of_a_push_are_kept_until_it_has_moved_its_branch() {
     assert_eq!(world.prunable(LAST).await, [1]);
     world.fast_forward(fourth).await;
     assert_eq!(world.prunable(LAST).await, [1, 2, 3]);
+}
+
+#[tokio::test]
+async fn an_inline_file_holds_the_file_that_its_text_points_to() {
+    let (world, now) = (World::new().await, Timestamp::now());
+    let (catalog, repository) = (&world.catalog, &world.repository);
+    world.two_versions(now, Arrival::Made).await;
+    let (content, size) = (bytes::Bytes::from("weights"), 7);
+    let (sha256, body) = (Sha256::of(&content), [Ok::<_, std::convert::Infallible>(content)]);
+    let origin = tessera_store::Origin::User;
+    let options = tessera_store::WriteOptions { like: Vec::new(), origin, inline: false };
+    let claim = tessera_store::DeclaredFile { size, sha256: Some(sha256) };
+    world.store.write(repository.id, claim, options, futures::stream::iter(body)).await.unwrap();
+    let prunable = async || {
+        let sought = Sought { history: Some(LAST), uploaded_before: Some(now + MONTH) };
+        catalog.find_outdated(repository.id, sought, false).await.unwrap().files.len()
+    };
+    assert_eq!(prunable().await, 2);
+    for (left, sha256, size) in [(1, sha256, size), (0, Sha256::of(&1_u64.to_be_bytes()), 1)] {
+        let text = world.upload(&format!("\n{}", tessera_catalog::lfs_pointer(sha256, size))).await;
+        catalog.commit(repository, &proposal([put("pointer", text)])).await.unwrap();
+        assert_eq!(prunable().await, left);
+    }
 }
