@@ -29,7 +29,7 @@ The orders record the format level of the last round and of the last verdict. Ol
 | It only stops allowing twins | The operator is not told, and turns the hub off with objects still on it. |
 | **It allows no twins, and ends once the hub answers** | Chosen. |
 
-One case stays awkward. A node still has the `legacy` setting, the verdict is old, and the hub is silent. That hub may be off for good, or restarting, and a twin is for ever. So git is refused for commits that have neither objects nor a twin, and the refusal says to remove the setting, as the guide's last step does. A timer would turn an outage into a loss.
+One case stays awkward. A node still has the `legacy` setting, the verdict is old, and the hub is silent. That hub may be off for good, or restarting, and a twin is for ever. So git is refused for commits that have neither objects nor a twin, and the refusal says to remove the setting, as the guide's last step does. A timer would turn an outage into a loss. [A verdict of 0.4 on a hub without git](bugs/upgrade_refuses_git_once_a_released_hub_is_off.md) is the exception.
 
 ## Git's request fetches what it lacks
 

@@ -10,4 +10,4 @@
 
 **Test:** `a_duplicate_gets_its_sources_objects_from_a_clone_or_from_verify` in `lab/scenarios/tests/migration/true_objects.rs`.
 
-**What remains:** a duplicate gets twins if the hub is off already, or if its source has been deleted and collected. [The design](../export-and-verdicts.md) has the options and the costs.
+**What remains:** a duplicate gets twins if the hub is off already. A deleted source has [a page of its own](duplicate_of_a_deleted_source_gets_twins.md). [The design](../export-and-verdicts.md) has the options and the costs.

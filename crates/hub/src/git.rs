@@ -3,7 +3,7 @@
 //! Invariant (saved): a ref is reported as moved only after the transaction that moves it.
 
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Error as CatalogError, GitRefMove, Repository, RepositoryName};
+use tessera_catalog::{Error as CatalogError, GitRefMove, RefName, Repository, RepositoryName};
 use tessera_git::{
     Allowed, Command, Commands, Error as GitError, Objects, Push, Refs, Reply, Service, Spool,
 };
@@ -49,13 +49,23 @@ impl Hub {
 
     /// The refs of a repository that has just been opened for git, by a linearizable read.
     pub async fn git_refs(&self, repository: &Repository) -> Result<Refs> {
+        self.git_refs_among(repository, None).await
+    }
+
+    /// The same. If `only` one ref is needed, the others that lack git's objects are left out, and get no twins.
+    pub(crate) async fn git_refs_among(
+        &self,
+        repository: &Repository,
+        only: Option<&RefName>,
+    ) -> Result<Refs> {
         let (catalog, id) = (&self.catalog, repository.id);
         let read = || async {
             let read = || async {
                 tokio::try_join!(biased; catalog.git_refs(id), catalog.conventions(id))
             };
             loop {
-                let ((mut refs, lacking), conventions) = read().await?;
+                let ((mut refs, mut lacking), conventions) = read().await?;
+                lacking.retain(|it| only.is_none_or(|name| it.name == *name));
                 if let Some(upstream) = self.upstream().filter(|_| !lacking.is_empty()) {
                     // A twin never changes, so it would part old clones from their history for good.
                     let heads = Vec::from_iter(lacking.iter().map(|it| it.head.commit));

@@ -143,6 +143,8 @@ impl Hub {
         let branch = format!("refs/heads/{}", new.0);
         let head = hold(|| self.catalog.locate(name, &branch)).await?.and_then(|it| it.snapshot);
         let growth = Growth::of_removal(head.is_none_or(|it| it.head.height > 0), message.len());
+        // Links, modes and submodules are only in git's tree, which the new commit takes from the head.
+        self.git_refs_among(&repository, Some(&RefName::Branch(new.0.to_owned()))).await?;
         let squash = hold(|| self.catalog.squash(&repository, new, message, caller.name()));
         self.store.with_room_for_history(repository.id, growth, Box::pin(squash)).await?;
         self.served.forget_everywhere(repository.id).await;

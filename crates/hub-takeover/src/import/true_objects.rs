@@ -2,8 +2,10 @@
 //!
 //! Invariant (kept): on a node that has a legacy hub, a commit gets a twin only if the hub has said that it
 //! lacks that commit or git, `verify` has released the hub at this format level, or the operator has waived
-//! the objects. A twin never changes, so it would part old clones from their history for good.
+//! the objects. A silent hub counts as having no git if release 0.4, which asked for the objects of every ref,
+//! has released it without them. A twin never changes, so it would part old clones from their history for good.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,8 +58,11 @@ impl Migration {
             let Ok((_turn, sources)) = timeout(PATIENCE, ready).await else { return Ok(false) };
             importer.fetch_from(sources?, switched, Occasion::CatchUp, heads).await
         };
-        let outcome = match is_released {
-            true => self.availability.unless_silent(fetch).await.map(|it| it.unwrap_or(true)),
+        let outcome = match control.hub_is_released() {
+            true => match self.availability.unless_silent(fetch).await {
+                Ok(None) if !is_released => self.was_released_without_git(switched).await,
+                answer => answer.map(|it| it.unwrap_or(true)),
+            },
             false => fetch.await,
         };
         match outcome {
@@ -69,6 +74,23 @@ impl Migration {
             }
             outcome => Ok(outcome? || is_released),
         }
+    }
+
+    /// Whether the outdated verdict shows that the hub gave no objects of this history. One that gave some may have more.
+    async fn was_released_without_git(&self, switched: &Repository) -> Result<bool> {
+        let sources = timeout(PATIENCE, self.importer.sources.of(&self.metadata, switched));
+        let (true, Ok(sources)) = (self.last_round_asked_for_git().await?, sources.await) else {
+            return Ok(false);
+        };
+        for source in sources? {
+            let heads = self.importer.ref_records.imported_refs(source.id).await?.into_values();
+            let heads = BTreeSet::from_iter(heads.map(|head| GitId::from(head.commit)));
+            let heads = Vec::from_iter(heads);
+            if self.catalog.lacking_git_objects(source.id, &heads).await?.len() < heads.len() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
 

@@ -36,14 +36,15 @@ impl Arrivals {
         self.commits.contains_key(&commit)
     }
 
-    /// Whether a squashed repository's late `head` was built on a commit that no ref reaches any more.
+    /// Whether a squashed repository's late `head` is, or was built on, a commit that no ref reaches any more.
     pub(super) async fn follows_squashed(&self, catalog: &Catalog, head: CommitId) -> Result<bool> {
         if !catalog.was_squashed(self.repository).await? {
             return Ok(false);
         }
         let late = take_reached(&mut self.commits.clone(), vec![head]);
         let refs = catalog.refs(self.repository).await?;
-        'bases: for base in late.into_iter().flat_map(|it| it.1).filter(|it| !self.has(*it)) {
+        let bases = late.into_iter().flat_map(|it| it.1).chain([head]);
+        'bases: for base in bases.filter(|it| !self.has(*it)) {
             for (_, ours) in &refs {
                 if catalog.reaches(self.repository, ours.commit, base).await? {
                     continue 'bases;

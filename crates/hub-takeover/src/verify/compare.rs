@@ -397,6 +397,7 @@ impl Verifier {
         let mut theirs = list_files(legacy, &ours.name, id, &listed).await?.files;
         if theirs != listed {
             theirs = confirm_files(legacy, &ours.name, id, theirs, true).await?;
+            theirs = self.without_added_rules(ours, theirs, &files).await?;
         }
         let is_left_out =
             |entry: &mut (String, _)| is_too_long(&entry.0) && !listed.contains(entry);

@@ -1,7 +1,7 @@
-//! Tells a repository that an export has made on the legacy hub from one that ours shadows.
+//! Tells what an export has put on the legacy hub from what Tessera lacks.
 
-use tessera_catalog::Repository;
-use tessera_legacy as legacy;
+use tessera_catalog::{Amended, File, GitId, GitObject, Repository};
+use tessera_legacy::{self as legacy, Files};
 
 use super::Verifier;
 use crate::Result;
@@ -9,6 +9,29 @@ use crate::import::Wanted;
 
 #[tessera_runtime::boxed]
 impl Verifier {
+    /// The hub's listing of a commit that has `files` here, less the rules that we have added to git's copy of it.
+    pub(super) async fn without_added_rules(
+        &self,
+        ours: &Repository,
+        theirs: Files,
+        files: &[(String, File)],
+    ) -> Result<Files> {
+        let mut listed = Files::with_capacity(theirs.len());
+        for (path, file) in theirs {
+            let own = files.binary_search_by(|it| it.0.cmp(&path)).ok().map(|at| files[at].1);
+            if Amended::can_be_at(&path)
+                && let [Some(GitObject::Amended(Amended { source, .. }, _))] =
+                    self.catalog.git_objects(ours.id, &[GitId(file.blob.0)]).await?[..]
+                && source == own
+            {
+                listed.extend(own.map(|own| (path, own.into())));
+            } else {
+                listed.push((path, file));
+            }
+        }
+        Ok(listed)
+    }
+
     /// Whether a legacy repository that was never copied has only what `ours` has, as after an export.
     /// If so, later rounds do not miss it once its owner has removed it there.
     pub(super) async fn is_export(

@@ -6,16 +6,42 @@
 
 use std::time::Duration;
 
-use tessera_metadata::FormatLevel;
+use serde::{Deserialize, Serialize};
+use tessera_metadata::{FormatLevel, Key, Record};
+use tessera_migration::HOME;
 use tokio::time::sleep;
 
+use super::verdict::Round;
 use crate::{Migration, Result};
 
 const POLL: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// Whether the stored [`Round`] has the fields that release 0.4 added. Nothing else says which release wrote it.
+#[derive(Serialize, Deserialize)]
+struct HasAllFields(bool);
+
+impl Record for HasAllFields {
+    const TABLE: &'static str = Round::TABLE;
+    /// It is never written, so every read goes through `upgrade`.
+    const FORMAT: u8 = u8::MAX;
+
+    fn upgrade(_: u8, fields: &[u8]) -> Option<Self> {
+        Some(Self(postcard::from_bytes::<Round>(fields).is_ok()))
+    }
+}
+
 #[tessera_runtime::boxed]
 impl Migration {
+    /// Whether the last round was a whole one of release 0.4 or later, and has ended.
+    pub(crate) async fn last_round_asked_for_git(&self) -> Result<bool> {
+        let control = self.orders.current().await?;
+        let round = self.metadata.get(&Key::<HasAllFields>::new(HOME)).await?;
+        Ok(control.round_is_whole
+            && round.is_some_and(|it| it.value.0)
+            && !self.verifier.is_round_going_on(&control).await?)
+    }
+
     /// Returns once the upgrade has ended, and no such verdict is left.
     pub async fn withdraw_outdated_verdict(&self) {
         while !self.try_to_withdraw().await.unwrap_or(false) {

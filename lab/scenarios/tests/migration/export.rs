@@ -98,7 +98,7 @@ async fn an_export_does_not_publish_a_repository_that_was_hidden_since_its_switc
     ensure_file(&world.direct(ID), "main", NOTE, b"first").await
 }
 
-async fn squash(model: &Repository) -> Result<()> {
+pub(crate) async fn squash(model: &Repository) -> Result<()> {
     model.client().post(&model.api("super-squash/main"), &json!({ "message": "One" })).await?;
     Ok(())
 }
@@ -260,5 +260,36 @@ async fn an_export_gives_nothing_private_to_a_name_that_its_owner_has_left() -> 
     }
     ensure_refused(run().await, &["somebody else"])?;
     ensure!(status(world.direct("lab/secret").info("main").await) == 404);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_late_annotated_tag_brings_back_nothing_that_was_squashed() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--git", "--tag-object-ids"], ..Setup::default() });
+    let world = world.await?;
+    let model = world.old_model(ID).await?;
+    switch_with_the_word(&world).await?;
+    write_note(&model, "secret").await?;
+    export(&world.gateway, &["--all", "--to", &world.legacy.url]).await?;
+    let hub = world.legacy.url.replace("//", &format!("//ada:{ADA}@"));
+    let tag = format!("git tag -am One v1; git push -q --no-verify {hub}/{ID} v1");
+    Checkout::of(&world, ID, ADA).await?.run(&tag).await?;
+    write_note(&model, "clean").await?;
+    squash(&model).await?;
+    let report = world.migrate(&["verify"]).await?;
+    ensure!(texts(&model.refs().await?["branches"], "name") == ["main"], "{report}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_rules_that_git_is_shown_are_no_difference_below_a_late_commit() -> Result<()> {
+    let (mut world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let model = world.model(ID);
+    let own = model.push(Protocol::Xet, "main", "weights.odd", weights(1)).await?.commit;
+    export(&world.gateway, &["--all", "--to", &liar.url]).await?;
+    write_note(&world.direct(ID), "late").await?;
+    let notes = world.turn_off().await?;
+    ensure!(!notes.iter().any(|it| it.contains(&own)), "{notes:?}");
     Ok(())
 }

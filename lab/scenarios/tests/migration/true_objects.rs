@@ -169,3 +169,54 @@ async fn a_twins_id_is_taken_as_a_commits_parent() -> Result<()> {
     ensure!(commit("rebased", &twin, true).await? == 200);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_squash_keeps_the_links_of_a_head_that_has_no_objects_yet() -> Result<()> {
+    let (world, _liar, _) = switched_without_objects().await?;
+    write_note(&world.model(ID), "own").await?;
+    age_the_verdict(&world).await?;
+    let gateway = world.another_gateway().await?;
+    let model = world.model(ID).client().at(&gateway.url).model(ID);
+    crate::export::squash(&model).await?;
+    let clone = Checkout::with(&gateway, ID, ADA, "").await?;
+    ensure!(clone.run("test -L link; git rev-list --count HEAD").await? == "1");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_duplicate_finds_a_source_whose_name_was_used_again() -> Result<()> {
+    let (world, _liar, head) = switched_without_objects().await?;
+    world.model(ID).duplicate("ada/copy").await?;
+    world.model(ID).delete().await?;
+    world.model(ID).create(false).await?;
+    age_the_verdict(&world).await?;
+    ensure!(head_in_git(&world.another_gateway().await?, "ada/copy").await? == head);
+    Ok(())
+}
+
+/// A record of a round that lacks the later fields.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct ShortRound;
+
+impl tessera_metadata::Record for ShortRound {
+    const TABLE: &'static str = "migration-round";
+}
+
+#[tokio::test]
+async fn a_silent_hub_allows_twins_only_if_its_verdict_asked_for_git() -> Result<()> {
+    for asked_for_git in [true, false] {
+        let (world, liar, _) = switched_without_objects().await?;
+        age_the_verdict(&world).await?;
+        if !asked_for_git {
+            metadata_of(&world).await?.put(&Key::new(HOME), &ShortRound).await?;
+        }
+        let gateway = world.another_gateway().await?;
+        let _off = liar.tell(Lie::refuse(|_, _| true, 502, ""));
+        let clone = Checkout::with(&gateway, ID, ADA, "").await.map(drop);
+        match asked_for_git {
+            true => clone?,
+            false => ensure_refused(clone, &["has yet to be fetched"])?,
+        }
+    }
+    Ok(())
+}
