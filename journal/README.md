@@ -11,6 +11,7 @@ The testers and reviewers that these pages name are models.
 |---|---|---|
 | Measuring | [The main job](main-job.md), [its data](checkpoint-data.md), [the baseline](baseline.md) | That processor time is steady on a shared machine. |
 | | [The figures of release 0.4](release-0.4-figures.md), and [of earlier builds](earlier-figures.md) | That 2 GB would show what 10 GB costs. |
+| | [Where the time goes on 500 machines](where-the-time-goes.md) | That the orders sink the first etcd group, and that the disks are slow. |
 | | [From 16 machines to 128](scaling.md) | That a busy etcd was what held migration back. |
 | | [The commits of a migrated repository](a-repositorys-commits.md) | That one job could take a repository to its switch in eight. |
 | | [Migration with a thousand workers](many-workers.md) | That pushes, and not new members, would keep a large account from switching. |
@@ -93,11 +94,13 @@ The testers and reviewers that these pages name are models.
 | | [The hub gives its users' roles](the-hub-gives-roles.md), [passing on only what is listed](only-what-is-listed.md) | |
 | | [Trying the legacy hub once](trying-the-hub.md) | |
 | | [Serving git](serving-git.md) | That commits without git's ids were a corner that could be refused. |
+| | [Git's view of large files](git-attributes.md), [exports and verdicts](export-and-verdicts.md) | |
 | | [Git's speed](git-speed.md) | That a long clone waited for its small reads. |
 | | [Keeping git's objects](git-objects.md) | That blocking on links could come first, as a small change. |
 | Collecting | [Collection](collection.md) | |
 | | [The trash, repairs and checksums](trash.md) | That a proof about what records name covers every deletion. |
 | | [Pruning and squashing](pruning.md) | That a user may be told how much a prune really frees. |
+| | [When a commit arrived](arrivals.md), [each table's fate](table-fates.md) | |
 | | [A removal is exact, and shows](exact-removals.md) | |
 | | [Undelete, and showing use](undelete.md) | That what undoes a purge must be written in its transaction. |
 | | [Sharing every step of a collection](shared-collection.md) | |
@@ -137,6 +140,7 @@ The testers and reviewers that these pages name are models.
 | | [What a write costs on own disks](own-disks-writes.md) | That checksums cost their arithmetic, and not their passes over memory. |
 | | [Pushes on busy disks](writes-on-busy-disks.md) | That long packs made pushes late, and then that they never did. |
 | | [The second key, and other holes of own disks](own-disks-holes.md) | That no gateway ever writes an entry of a log twice. |
+| | [A copy counts only with evidence](evidence-for-copies.md) | |
 | | [Repair on own disks](own-disks-repair.md) | That free space says which disk should give volumes away. |
 | | [A server that is lost at peak](lost-machines.md) | That a probe is quick enough for a short pull. |
 | | [Two releases on one store](upgrades.md) | That a rule in a comment keeps formats compatible. |

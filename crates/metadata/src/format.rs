@@ -70,6 +70,11 @@ impl FormatLevel {
 
     /// It adds:
     /// - stricter rules for prunes, squashes, repairs and verdicts, which an older node would not keep
+    /// - each commit's arrival, the heads that branches have passed, and the time of the upgrade
+    /// - the mark of a squash in a repository's record, and the marks of changed lists
+    /// - rules in a `.gitattributes` that has a zero byte, which an older node cannot serve
+    /// - the level of each round and verdict of `verify`, and the marks of late commits that await their branch
+    /// - the start at which each disk was last compared, and the doubts of copies
     pub const SIX: Self = Self(6);
 
     /// The level of the oldest release that this one can run beside. Below it, a store is only opened,
