@@ -80,6 +80,21 @@ impl Process {
         self.signal(Signal::STOP)
     }
 
+    /// The same, and returns only once every thread stands. The others run on until one has taken the signal.
+    pub fn pause_wholly(&mut self) -> Result<()> {
+        self.pause()?;
+        let (threads, deadline) = (format!("/proc/{}/task", self.child.id()), Instant::now() + PATIENCE);
+        let runs = |thread: std::fs::DirEntry| {
+            let status = std::fs::read_to_string(thread.path().join("status"));
+            status.is_ok_and(|it| !it.contains("State:\tT"))
+        };
+        while std::fs::read_dir(&threads)?.flatten().any(runs) {
+            ensure!(Instant::now() < deadline, "it does not stop");
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        Ok(())
+    }
+
     /// Wakes it with SIGCONT.
     pub fn resume(&mut self) -> Result<()> {
         self.signal(Signal::CONT)

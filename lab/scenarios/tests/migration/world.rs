@@ -239,5 +239,5 @@ pub(crate) fn freeze(node: &mut lab_cluster::Node) -> Result<()> {
     let database = rusqlite::Connection::open(node.data().join("metadata.sqlite"))?;
     database.busy_timeout(std::time::Duration::from_secs(60))?;
     database.execute_batch("BEGIN IMMEDIATE")?;
-    node.process.pause()
+    node.process.pause_wholly()
 }
