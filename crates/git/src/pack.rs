@@ -80,6 +80,11 @@ impl Spool {
         if self.unwritten.len() > IN_MEMORY_BYTES { self.move_to_disk() } else { Ok(()) }
     }
 
+    /// Whether it has no more than so many bytes.
+    pub fn is_within(&self, bytes: usize) -> bool {
+        self.file.is_none() && self.unwritten.len() <= bytes
+    }
+
     fn move_to_disk(&mut self) -> Result<()> {
         take_room(self.room.as_mut().map(|it| &mut it.0), self.unwritten.len())?;
         let folder = || self.room.as_ref().map_or_else(std::env::temp_dir, |it| it.1.clone());

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Repository, Snapshot};
+use tessera_catalog::{Repository, RepositoryName, Snapshot};
 use tessera_chunking::Sha256;
 
 use crate::{Hub, Result, hold};
@@ -38,6 +38,12 @@ impl Hub {
             true => Ok(BTreeSet::new()),
             false => Ok(dropped.into_iter().collect()),
         }
+    }
+
+    /// Whether any of these files is withheld from readers, and so may be there for a writer.
+    pub async fn has_dropped_any(&self, name: &RepositoryName, files: &[Sha256]) -> Result<bool> {
+        let Some(found) = hold(|| self.catalog.lookup(name)).await? else { return Ok(false) };
+        Ok(!hold(|| self.catalog.dropped_among(&found, files)).await?.is_empty())
     }
 
     /// Whether a caller who was admitted to read the repository may write to it too.

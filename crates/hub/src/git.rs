@@ -15,6 +15,8 @@ use tokio::sync::Mutex;
 use crate::pending_copy::repeat;
 use crate::{Error, Hub, Result, hold};
 
+const SMALL_PUSH_BYTES: usize = 64 << 10;
+
 #[tessera_runtime::boxed]
 impl Hub {
     /// Admits a request of git's.
@@ -116,8 +118,13 @@ impl Hub {
         pack: Spool,
     ) -> Result<Vec<Option<String>>> {
         self.require_writer(caller, repository).await?;
+        let growth = match commands.updates.iter().all(|it| it.new.is_none()) {
+            true => Growth::Removal,
+            // `git rm` brings no more, and nor does a push that puts a branch back.
+            false if pack.is_within(SMALL_PUSH_BYTES) => Growth::Tidying,
+            false => Growth::Addition,
+        };
         let push = self.take_push(caller, repository, commands, pack);
-        let growth = Growth::of_removal(commands.updates.iter().all(|it| it.new.is_none()), 0);
         self.store.with_room_for_history(repository.id, growth, push).await
     }
 

@@ -49,7 +49,7 @@ impl Hub {
             self.settle_owner(caller, to.owner()).await?;
             let hand_over = copy.or_abandon(Box::pin(self.hand_over(caller, from, &copy)));
             let growth = if is_exempt {
-                tessera_store::Growth::Rename
+                tessera_store::Growth::Tidying
             } else {
                 tessera_store::Growth::Addition
             };

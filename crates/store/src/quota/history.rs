@@ -30,8 +30,9 @@ const REPORTS_PER_ALLOWANCE: u64 = 1000;
 pub enum Growth {
     /// It is refused once the allowance is used up.
     Addition,
-    /// It leaves a deleted copy behind, and is refused once those have used up a second allowance.
-    Rename,
+    /// A rename, which leaves a deleted copy behind, or a small push by git, which may be a removal. It is
+    /// refused once a second allowance is used up.
+    Tidying,
     /// It is never refused. Additions bound how many there can be.
     Removal,
 }
@@ -91,7 +92,7 @@ impl Store {
                 (quota.history_bytes + ledger.history.bytes(), self.history_allowance(&quota));
             let is_over = match growth {
                 Growth::Addition => used >= limit,
-                Growth::Rename => used / 2 >= limit,
+                Growth::Tidying => used / 2 >= limit,
                 Growth::Removal => false,
             };
             is_over.then(|| Error::HistoryOverQuota { account: quota.account.into(), limit, used })

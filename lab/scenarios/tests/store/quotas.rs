@@ -90,7 +90,9 @@ async fn commits_tags_and_trees_are_refused_once_they_have_used_up_their_allowan
         let scene = with_little_room_for_history().await?;
         let (model, other) = (&scene.model, scene.ada.model("ada/other"));
         other.create(true).await?;
-        model.commit("main", &[Edit::Inline("old", b"old")]).await?;
+        model
+            .commit("main", &[Edit::Inline("old", b"old"), Edit::Inline("secret", b"key")])
+            .await?;
         model.create_branch("old", "main").await?;
         let mut made = 0;
         while made < 20 && add_history(&other, way, made).await.is_ok() {
@@ -109,6 +111,9 @@ async fn commits_tags_and_trees_are_refused_once_they_have_used_up_their_allowan
         let model = &scene.ada.model("ada/renamed");
         model.commit("main", &[Edit::Delete("old")]).await?;
         model.delete_branch("old").await?;
+        let token = scene.node.operator.create_token("ada").await?;
+        let clone = lab_scenarios::GitClone::new(&scene.node, model.id(), &token, "").await?;
+        clone.run("git rm -q secret && git commit -qm Remove && git push -q").await?;
         let squash = async || scene.ada.post(&model.api("super-squash/main"), &json!({})).await;
         squash().await?;
         assert_refused(squash().await, 403, EXCEEDED);
