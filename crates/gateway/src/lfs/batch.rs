@@ -123,7 +123,8 @@ pub(super) async fn batch(
             _ => "basic",
         };
         let parts = part_bytes.map(|bytes| Parting { bytes, even_one: is_git_lfs });
-        let mut objects = answer(&gateway.hub, reader, &target.name, (batch, parts), &base).await?;
+        let mut objects =
+            answer(&gateway.hub, reader, &target.name, (batch, parts, is_git_lfs), &base).await?;
         // `@huggingface/hub` asks for its pass at the URL of the upload. Python's clients ignore that.
         let urls = objects.iter_mut().filter(|_| by_xet);
         for url in urls.filter_map(|object| object.pointer_mut("/actions/upload/href")) {
@@ -153,7 +154,7 @@ async fn answer(
     hub: &Hub,
     reader: Reader,
     name: &RepositoryName,
-    (batch, parts): (&Batch, Option<Parting>),
+    (batch, parts, is_git_lfs): (&Batch, Option<Parting>, bool),
     base: &BaseUrl,
 ) -> Result<Vec<Value>> {
     let action =
@@ -189,7 +190,14 @@ async fn answer(
         Direction::Download => {
             let wanted = &objects;
             let offer = |caller| async move { hub.offer_downloads(&caller, name, wanted).await };
-            let (offers, _) = reader.read(hub, name, offer).await?;
+            let (offers, caller) = reader.read(hub, name, offer).await?;
+            let lacking = objects.iter().zip(&offers).filter(|(_, offer)| offer.is_none());
+            let lacking = Vec::from_iter(lacking.map(|(object, _)| object.sha256));
+            // git-lfs shows its token only after a 401.
+            let may_have_a_token = is_git_lfs && caller.is_anonymous() && !lacking.is_empty();
+            if may_have_a_token && hub.has_dropped_any(name, &lacking).await? {
+                return Err(HubError::TokenNeeded.into());
+            }
             let offered = |(object, offer): (Object, Option<(u64, String)>)| match offer {
                 Some((size, ticket)) => {
                     let actions = json!({ "download": action(base.content(&ticket)) });

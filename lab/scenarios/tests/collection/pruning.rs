@@ -320,32 +320,35 @@ async fn a_prune_leaves_an_old_file_that_is_uploaded_again_until_it_is_committed
 
 #[tokio::test]
 async fn a_prune_by_days_keeps_a_branch_whose_deletion_has_no_date() -> Result<()> {
-    let mut site = Site::start().await?;
-    let model = site.model("model").await?;
-    model.create_branch("side", "main").await?;
-    let mut pushed = Vec::new();
-    for seed in 0..2 {
-        pushed.push(model.push(Protocol::WholeFile, "side", PATH, noise(seed, MIB)).await?);
-    }
-    site.node.process.kill();
-    {
-        // What an earlier release has imported of an old branch that is then deleted on the legacy hub.
-        let engine = SqliteEngine::open(site.node.data().join("metadata.sqlite"))?;
-        let metadata = Metadata::open(Arc::new(engine), 16).await?.0;
-        for (key, mut commit) in metadata.glance().table::<Commit>().await? {
-            commit.value.date.0 -= 40 * 24 * 3600 * 1000;
-            commit.value.arrival = Arrival::Unknown;
-            metadata.put(&key, &commit.value).await?;
+    // A commit whose arrival is unknown counts as arriving at the upgrade.
+    for (arrival, kept) in [(Arrival::Made, &[1][..]), (Arrival::Unknown, &[0, 1])] {
+        let mut site = Site::start().await?;
+        let model = site.model("model").await?;
+        model.create_branch("side", "main").await?;
+        let mut pushed = Vec::new();
+        for seed in 0..2 {
+            pushed.push(model.push(Protocol::WholeFile, "side", PATH, noise(seed, MIB)).await?);
         }
-        for (key, _) in metadata.glance().table::<Ref>().await? {
-            if key.suffix().ends_with(b"side") {
-                metadata.put(&key, &Ref(None)).await?;
+        site.node.process.kill();
+        {
+            // What an earlier release has imported of an old branch that is then deleted on the legacy hub.
+            let engine = SqliteEngine::open(site.node.data().join("metadata.sqlite"))?;
+            let metadata = Metadata::open(Arc::new(engine), 16).await?.0;
+            for (key, mut commit) in metadata.glance().table::<Commit>().await? {
+                commit.value.date.0 -= 40 * 24 * 3600 * 1000;
+                commit.value.arrival = arrival;
+                metadata.put(&key, &commit.value).await?;
+            }
+            for (key, _) in metadata.glance().table::<Ref>().await? {
+                if key.suffix().ends_with(b"side") {
+                    metadata.put(&key, &Ref(None)).await?;
+                }
             }
         }
+        site.node.process.restart().await?;
+        site.node.operator.run(&["prune", "ada/model", "--keep-days", "30"]).await?;
+        assert_eq!(served(&model, &pushed).await?, kept);
     }
-    site.node.process.restart().await?;
-    site.node.operator.run(&["prune", "ada/model", "--keep-days", "30"]).await?;
-    assert_eq!(served(&model, &pushed).await?, [0, 1]);
     Ok(())
 }
 

@@ -253,3 +253,24 @@ fails('pruned', api.create_tag, tag='best', revision=arguments[0], exist_ok=True
     let commits = json!([pushed[0].commit, pushed[1].commit]);
     RealClient::new(Kind::NEW, &site.user())?.python(PROGRAM, commits).await.map(drop)
 }
+
+#[tokio::test]
+async fn git_lfs_is_asked_for_its_token_if_it_wants_a_dropped_file() -> Result<()> {
+    let site = Site::start().await?;
+    let (model, old) = site.model_with("model", &noise(1, MIB)).await?;
+    let new = model.push(Protocol::WholeFile, "main", PATH, noise(2, MIB)).await?.pointer;
+    site.client.post(&model.api("super-squash/main"), &json!({})).await?;
+    model.purge(&new.sha256).await?;
+    for (file, status) in [(old, 401), (new, 200)] {
+        let objects = json!([{ "oid": file.sha256, "size": file.size }]);
+        let batch = site
+            .client
+            .anonymous()
+            .request(reqwest::Method::POST, "/ada/model.git/info/lfs/objects/batch");
+        let batch = batch
+            .header("user-agent", "git-lfs/3.6.1")
+            .json(&json!({ "operation": "download", "objects": objects }));
+        assert_eq!(batch.send().await?.status(), status);
+    }
+    Ok(())
+}
