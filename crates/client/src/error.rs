@@ -38,6 +38,9 @@ pub enum Error {
     /// Pulling the path would change what Git does in the destination.
     #[error("`{0}` would be one of Git's own files: name the other paths, and pull only those")]
     InsideGit(String),
+    /// A branch was named that is only a tag. Making it would change what the tag's readers get.
+    #[error("`{0}` is a tag, and not a branch: choose another name")]
+    NotABranch(String),
     /// There is nothing to transfer at this path.
     #[error("there are no files at `{0}`")]
     NoFiles(String),
@@ -153,7 +156,7 @@ impl Error {
             | Self::AllIgnored(_)
             | Self::OutsideFolder(_)
             | Self::Refused(_) => ErrorKind::Invalid,
-            Self::NoFiles(_) | Self::NoMatch(_) => ErrorKind::NotFound,
+            Self::NoFiles(_) | Self::NoMatch(_) | Self::NotABranch(_) => ErrorKind::NotFound,
             Self::Answer { status, .. } => match status {
                 401 | 403 => ErrorKind::Denied,
                 404 | 410 => ErrorKind::NotFound,

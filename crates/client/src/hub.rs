@@ -112,13 +112,13 @@ impl Client {
         let is_unknown =
             |error: &Error| error.kind() == ErrorKind::NotFound || error.status() == Some(400);
         let short = branch.strip_prefix("refs/heads/").unwrap_or(branch);
-        let missing = match self.log_at(repository, &format!("refs/heads/{short}"), limit).await {
-            Err(error) if is_unknown(&error) => error,
+        match self.log_at(repository, &format!("refs/heads/{short}"), limit).await {
+            Err(error) if is_unknown(&error) => {}
             log => return log,
-        };
+        }
         match self.log_at(repository, &format!("refs/tags/{short}"), 1).await {
             Err(error) if is_unknown(&error) => self.log_at(repository, branch, limit).await,
-            tag => tag.and(Err(missing)),
+            tag => tag.and(Err(Error::NotABranch(short.to_owned()))),
         }
     }
 

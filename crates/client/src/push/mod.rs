@@ -27,7 +27,7 @@ mod selection;
 mod sending;
 mod shadowing;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -108,31 +108,32 @@ impl Client {
             return Err(Error::Path(String::new()));
         }
         let path = push.path.as_deref().map(from_top).filter(|path| !path.is_empty());
-        let push = Push { path: path.map(str::to_owned), ..push.clone() };
+        let mut push = Push { path: path.map(str::to_owned), ..push.clone() };
+        push.filter.exclude.extend(self.own_journal_in(&push.source));
         let files = selection::select(&push).await?;
         let names_a_branch = push.branch != HEAD && !push.branch.starts_with("refs/");
         let push = &Push { branch: self.spell_out(repository, &push.branch).await?, ..push };
-        let mut start = None;
+        let mut default = None;
         match self.head(repository, &push.branch).await {
+            Err(tag @ Error::NotABranch(_)) => return Err(tag),
             Err(error) if error.kind() == ErrorKind::NotFound && push.branch == "main" => {
                 self.make_first_commit(repository, "main", push).await?;
             }
             Err(error) if error.kind() == ErrorKind::NotFound && names_a_branch => {
-                let default = self.spell_out(repository, HEAD).await?;
-                self.make_first_commit(repository, &default, push).await?;
-                start = Some((self.head(repository, &default).await?, default));
+                let default = default.insert(self.spell_out(repository, HEAD).await?);
+                self.make_first_commit(repository, default, push).await?;
             }
             head => drop(head?),
         }
         // A new branch would show older files under its name, so it is made last. Until then, the one
         // that it starts from stands for it.
         let wanted = push;
-        let branch = start.as_ref().map_or(&push.branch, |(_, default)| default).clone();
+        let branch = default.as_ref().unwrap_or(&push.branch).clone();
         let push = &Push { branch, ..push.clone() };
         let (files, ignored) = ignored::split(self, repository, push, files).await?;
         ignored::check_links(push, &files)?;
-        // Deletions come first, since a file may take the place of a folder.
-        let mut changes = deletions::choose(self, repository, push, &files).await?;
+        let mut deletions = deletions::choose(self, repository, push, &files).await?;
+        let mut changes = Vec::new();
         let total_bytes = files.iter().map(|file| file.size).sum();
         let count = files.len();
         let (large, inline) = selection::sort(self, repository, &push.branch, files).await?;
@@ -153,11 +154,18 @@ impl Client {
         // It fails only now, so that the next run need not send again what was already written.
         were_closed?;
         let mut new_branch = None;
-        if let Some((start, _)) = start {
+        if let Some(default) = default {
             finished::check(push, &large, &inline, &ignored).await?;
+            // An earlier head may have been pruned or squashed during the upload.
+            let start = self.head(repository, &default).await?;
+            let (at_start, files) =
+                (Push { branch: start.clone(), ..push.clone() }, [&large[..], &inline].concat());
+            deletions = deletions::choose(self, repository, &at_start, &files).await?;
             let is_new = self.create_branch(repository, &wanted.branch, &start).await?;
             new_branch = is_new.then(|| wanted.branch.clone());
         }
+        // Deletions come first, since a file may take the place of a folder.
+        let changes = Vec::from_iter(deletions.into_iter().chain(changes));
         let committed =
             commit::commit(self, repository, wanted, (&large, &inline, &ignored), &changes);
         let (commit, made) = committed.await.map_err(|cause| match new_branch.clone() {
@@ -182,6 +190,15 @@ impl Client {
             new_branch,
             shadowing,
         })
+    }
+
+    /// A pattern for the notes that a push writes, if they lie in the folder that it sends.
+    fn own_journal_in(&self, folder: &Path) -> Option<Pattern> {
+        let journal = self.settings().journal.as_ref()?;
+        let existing = journal.ancestors().find(|it| it.exists())?;
+        let journal = existing.canonicalize().ok()?.join(journal.strip_prefix(existing).ok()?);
+        let below = journal.strip_prefix(folder.canonicalize().ok()?).ok()?.to_str()?;
+        format!("{}/", globset::escape(below.trim_end_matches('/'))).parse().ok()
     }
 
     /// Makes the repository, its first commit or both, so that the push has a parent to name.

@@ -210,3 +210,24 @@ async fn a_push_of_shards_names_the_single_file_that_would_be_loaded_instead() -
     assert_eq!(desk.run("push two --delete *.bin").await?.result["shadowing"], Value::Null);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_new_branch_starts_where_the_default_one_stands_after_the_upload() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write_all("v1/old.bin v2/newer.bin v2/notes")?;
+    desk.write("ours/model", &noise(1, 2 * MIB))?;
+    desk.run("push v1").await?;
+    let another = async { desk.run("push v2 --delete *").await.map(drop) };
+    desk.push_around("push ours --branch next --delete *.bin", another).await?;
+    assert_eq!(desk.pulled("--revision next").await?, "model notes");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_leaves_out_its_own_notes() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write("model.bin", &noise(1, 2 * MIB))?;
+    // This folder holds the user's cache.
+    assert_eq!(desk.run("push .").await?.result["files"], 1);
+    Ok(())
+}

@@ -200,9 +200,8 @@ async fn a_push_does_not_take_a_tag_for_its_branch() -> Result<()> {
     let desk = Desk::with_model(b"weights").await?;
     let model = desk.user.model(&desk.repository);
     model.create_tag("v1", "main").await?;
-    let output = desk.command("push model.bin --branch v1")?.output().await?;
-    let has_branch = model.refs().await?["branches"].to_string().contains("refs/heads/v1");
-    assert_eq!(output.status.success(), has_branch, "{output:?}");
+    desk.fails("push model.bin --branch v1", 3, "is a tag").await?;
+    assert!(!model.refs().await?["branches"].to_string().contains("refs/heads/v1"));
     Ok(())
 }
 
