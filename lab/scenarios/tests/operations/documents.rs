@@ -204,6 +204,9 @@ async fn every_route_needs_the_token_and_answers_as_specified() -> Result<()> {
     operator.run(&["org", "add", "lab", "bob", "--role", "read", "--same-accounts"]).await?;
     let token = operator.json(&["token", "create", "ada"]).await?;
     let key = operator.json(&["key", "create", "ada"]).await?;
+    // Each removal needs something to remove.
+    operator.run(&["block", "add", &"1".repeat(64)]).await?;
+    operator.run(&["quota", "set", "ada", "1TB"]).await?;
     operator.status().await?;
 
     let specification = specification()?;
