@@ -83,7 +83,8 @@ impl Process {
     /// The same, and returns only once every thread stands. The others run on until one has taken the signal.
     pub fn pause_wholly(&mut self) -> Result<()> {
         self.pause()?;
-        let (threads, deadline) = (format!("/proc/{}/task", self.child.id()), Instant::now() + PATIENCE);
+        let (threads, deadline) =
+            (format!("/proc/{}/task", self.child.id()), Instant::now() + PATIENCE);
         let runs = |thread: std::fs::DirEntry| {
             let status = std::fs::read_to_string(thread.path().join("status"));
             status.is_ok_and(|it| !it.contains("State:\tT"))
