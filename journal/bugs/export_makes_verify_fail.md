@@ -12,4 +12,4 @@
 
 **A first fix missed** the round's last step, which accounts for every repository that the hub has ever shown, and called it shadowed again.
 
-**What remains:** once ours is deleted and collected, nothing shows that the hub's is an export, and it needs the waiver.
+**What remains:** nothing but what [a later fix](export_still_makes_verify_call_a_repository_shadowed.md) names.

@@ -18,6 +18,7 @@ mod corrupt_partials;
 mod downloaded;
 mod dropped;
 mod error;
+mod exported;
 mod first_release;
 mod git;
 mod guide;

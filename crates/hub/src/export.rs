@@ -80,6 +80,15 @@ impl Hub {
                 .filter_map(|(sha256, root)| Some((sha256, root.size, paths.remove(&sha256)?.1)));
             Result::<_>::Ok(Page { items: files.collect(), next })
         };
-        self.fail_if_deleted(&repository, hold(read).await).await
+        let page = self.fail_if_deleted(&repository, hold(read).await).await?;
+        // Only `verify` needs the note, and a store that takes no writes can still be exported.
+        if after.is_none()
+            && self.upstream().is_some()
+            && repository.authority.legacy_id().is_none()
+            && let Err(error) = catalog.note_export(&repository, commits).await
+        {
+            tracing::warn!(%name, %error, "an export was not noted");
+        }
+        Ok(page)
     }
 }

@@ -1,7 +1,10 @@
 //! Tells what an export has put on the legacy hub from what Tessera lacks.
 
-use tessera_catalog::{Amended, File, GitId, GitObject, Repository};
-use tessera_legacy::{self as legacy, Files};
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt};
+use tessera_catalog::{Amended, CommitId, File, GitId, GitObject, Repository, RepositoryName};
+use tessera_legacy::{self as legacy, Credential, Files, all_commits, list_files};
 
 use super::Verifier;
 use crate::Result;
@@ -32,29 +35,60 @@ impl Verifier {
         Ok(listed)
     }
 
-    /// Whether a legacy repository that was never copied has only what `ours` has, as after an export.
-    /// If so, later rounds do not miss it once its owner has removed it there.
+    /// Whether a legacy repository that was never copied has only what Tessera has or had under its name, as
+    /// after an export. If so, later rounds do not miss it once its owner has removed it there.
     pub(super) async fn is_export(
         &self,
         theirs: &legacy::Repository,
         ours: &Repository,
     ) -> Result<bool> {
         let name = &theirs.name;
-        // It may have been renamed or deleted since.
-        let id = self.catalog.follow_to_the_end(ours.id).await?.map_or(ours.id, |it| it.id);
         let refs = self.lookups.legacy_refs(name).await?;
-        let commits = refs.iter().map(|it| it.1).chain(theirs.commit);
-        let commits = Vec::from_iter(commits.map(Into::into));
-        if refs.is_empty()
-            || self.catalog.commits_of_git(id, &commits).await?.iter().any(Option::is_none)
-            || self.legacy.other_refs(name).await? != legacy::OtherRefs::default()
-        {
+        if self.legacy.other_refs(name).await? != legacy::OtherRefs::default() {
             return Ok(false);
         }
+        let heads = BTreeSet::from_iter(refs.iter().map(|it| it.1).chain(theirs.commit));
+        let exported = self.catalog.exported_as(name).await?;
+        let mut unknown = Vec::from_iter(heads.iter().map(|id| GitId::from(*id)));
+        let senders =
+            BTreeSet::from_iter(unknown.iter().filter_map(|id| exported.get(id).copied()));
+        unknown.retain(|id| !exported.contains_key(id));
+        let is_bare = !exported.is_empty() && self.is_as_created(name, &heads).await?;
         let objects = self.importer.legacy_objects(name).await?.into_iter().map(Wanted::from);
-        if !self.importer.lacking(id, objects.collect()).await?.is_empty() {
+        let mut objects = Vec::from_iter(objects);
+        for id in BTreeSet::from_iter(exported.into_values().chain([ours.id])) {
+            // It may have been renamed or deleted since.
+            let now = self.catalog.follow_to_the_end(id).await?;
+            if senders.contains(&id) && now.as_ref().is_none_or(|it| it.deleted) {
+                // Its owner has given up all its files, as with a migrated repository that is deleted.
+                objects.clear();
+            }
+            let id = now.map_or(id, |it| it.id);
+            let found = unknown.iter().zip(self.catalog.commits_of_git(id, &unknown).await?);
+            unknown = found.filter(|it| it.1.is_none()).map(|it| *it.0).collect();
+            objects = self.importer.lacking(id, objects).await?;
+        }
+        let has_no_other_commit = is_bare || !refs.is_empty() && unknown.is_empty();
+        if !has_no_other_commit || !objects.is_empty() {
             return Ok(false);
         }
         self.sightings.forget(&theirs.id).await.map(|()| true)
+    }
+
+    /// Whether these `heads` are only the commit that the hub gives a new repository, as when an export stops
+    /// before its push.
+    async fn is_as_created(
+        &self,
+        name: &RepositoryName,
+        heads: &BTreeSet<CommitId>,
+    ) -> Result<bool> {
+        let (1, Some(&head)) = (heads.len(), heads.first()) else { return Ok(false) };
+        let history = all_commits(&*self.legacy, &Credential::Operator, name, head, 0, 2);
+        let history: Vec<_> = history.take(2).try_collect().await?;
+        if !matches!(&history[..], [only] if only.title.eq_ignore_ascii_case("initial commit")) {
+            return Ok(false);
+        }
+        let files = list_files(&*self.legacy, name, head, &[]).await?.files;
+        Ok(files.iter().all(|(path, _)| path == ".gitattributes"))
     }
 }

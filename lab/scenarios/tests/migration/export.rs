@@ -293,3 +293,30 @@ async fn the_rules_that_git_is_shown_are_no_difference_below_a_late_commit() -> 
     ensure!(!notes.iter().any(|it| it.contains(&own)), "{notes:?}");
     Ok(())
 }
+
+#[tokio::test]
+async fn an_export_shadows_nothing_once_its_name_is_used_again_or_if_it_broke_off() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    for id in ["ada/deleted", "ada/renamed", "ada/broken"] {
+        world.model(id).create(false).await?;
+        world.model(id).push(Protocol::Xet, "main", "new.pt", weights(1)).await?;
+    }
+    let is_push = |_: &_, path: &str| path.ends_with("broken.git/git-receive-pack");
+    let outage = liar.tell(Lie::refuse(is_push, 503, ""));
+    ensure_refused(export(&world.gateway, &["--all", "--to", &liar.url]).await, &["ada/broken"])?;
+    outage.end();
+    world.model("ada/deleted").delete().await?;
+    ensure!(crate::git::rename(world.model(ID).client(), "ada/renamed", "ada/v1").await == 200);
+    for id in ["ada/deleted", "ada/renamed"] {
+        world.model(id).create(false).await?;
+    }
+    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == true);
+    for id in ["ada/deleted", "ada/broken"] {
+        write_note(&world.direct(id), "only there").await?;
+    }
+    ensure_refused(
+        world.migrate(&["verify"]).await,
+        &["recover models/ada/deleted", "recover models/ada/broken"],
+    )
+}
