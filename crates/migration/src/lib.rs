@@ -30,7 +30,7 @@ pub use orders::{Control, Goal, Goals, HOME, Orders, Selection};
 pub use plan::{Loss, Plan, Sampled};
 pub use priority_sample::PrioritySample;
 pub use rates::Rates;
-pub use seal::{Seal, Seals, is_legacy, is_sealed, is_switched};
+pub use seal::{Seal, Seals, is_legacy, is_sealed, is_switched, needs_quiet};
 pub use status::{
     AccountStatus, Blocked, LegacyOnlyUsage, MigrationPhase, Remaining, RepositoryStatus, Stage,
     Status, Tally, Use,

@@ -22,6 +22,8 @@ use crate::{Error, Result};
 
 /// Patience doubles with each break this many times: to 8 s, since a client's HEAD allows 10.
 const MAX_DOUBLINGS: u32 = 3;
+/// A write is held for at most this many of the longest seals.
+const SEALS_IN_A_HOLD: u32 = 6;
 const SHORTEST_POLL: Duration = Duration::from_millis(2);
 const LONGEST_POLL: Duration = Duration::from_millis(50);
 
@@ -124,6 +126,11 @@ impl Seals {
         }
     }
 
+    /// How long a write waits in all, if a worker holds the writes of a repository that [needs quiet](needs_quiet).
+    pub fn longest_hold(&self) -> Duration {
+        self.patience * (SEALS_IN_A_HOLD << MAX_DOUBLINGS)
+    }
+
     fn patience_with(&self, sealed: &Repository) -> Duration {
         let Authority::Sealed { breaks, .. } = sealed.authority else { return Duration::ZERO };
         self.patience * (1 << breaks.min(MAX_DOUBLINGS))
@@ -156,6 +163,12 @@ impl Seals {
 /// Whether a worker is about to switch it.
 pub fn is_sealed(repository: &Repository) -> bool {
     matches!(repository.authority, Authority::Sealed { .. })
+}
+
+/// Whether its seals can get no more time. Each break would let in another write for the next seal to import,
+/// so its writes must also wait between seals.
+pub fn needs_quiet(repository: &Repository) -> bool {
+    matches!(repository.authority, Authority::Legacy { breaks, .. } if breaks >= MAX_DOUBLINGS)
 }
 
 /// Whether there is a record, and it gives Tessera authority.

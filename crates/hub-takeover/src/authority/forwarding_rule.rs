@@ -273,6 +273,10 @@ impl ForwardingRule {
                     None => return Err(CatalogError::RepositoryNotFound(name.clone()).into()),
                 }
             };
+            let until = began + self.seals.longest_hold();
+            if patiently(|| self.pending_writes.await_quiet(&seen, until)).await? {
+                continue;
+            }
             if let Write::DeleteRef(deleted) = write {
                 match self.commit_under(name, deleted).await {
                     Ok(commit) => entry.keep(commit),

@@ -21,10 +21,10 @@ use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::Write;
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
-use tessera_migration::is_sealed;
+use tessera_migration::{is_sealed, needs_quiet};
 use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::RepositoryId;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Result;
 use crate::authority::write_log::LogEntry;
@@ -32,7 +32,7 @@ use crate::keys::by_name;
 
 /// After this, a note is taken to be of a gateway that has died.
 const LIFETIME: Duration = Duration::from_secs(10);
-/// The longest time for which a worker holds passed writes back.
+/// The longest time for which a worker holds writes back, unless it renews the hold.
 pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(25);
 const PASSED: &str = "passed";
 const POLL: Duration = Duration::from_millis(10);
@@ -211,7 +211,8 @@ impl PendingWrites {
     }
 
     /// A note the other way round: a worker writes it, and passed writes wait for it (`refs/marker.rs`).
-    pub(crate) async fn hold_passed_writes(&self, of: RepositoryId) -> Result<Option<Note>> {
+    /// In a repository that [needs quiet](needs_quiet), all writes do.
+    pub(crate) async fn hold_writes(&self, of: RepositoryId) -> Result<Option<Note>> {
         let (key, mut transaction) = (hold_key(of), Transaction::new(of.partition()));
         transaction.put(&key, &UnderWay { until: Timestamp::now() + LONGEST_HOLD });
         Ok(self.metadata.commit(transaction).await?.version().map(|version| Note(key, version)))
@@ -225,6 +226,19 @@ impl PendingWrites {
         let (key, deadline) = (hold_key(of), Instant::now() + LONGEST_HOLD);
         let hold = self.metadata.get(&key).await?;
         Ok(hold.map(|hold| async move { self.await_note(&key, &hold, deadline).await }))
+    }
+
+    /// Waits, but not past `until`, while a worker holds every write. Returns whether it has waited.
+    pub(crate) async fn await_quiet(&self, seen: &Repository, until: Instant) -> Result<bool> {
+        let mut has_waited = false;
+        while needs_quiet(seen)
+            && Instant::now() < until
+            && let Some(end) = self.end_of_hold(seen.id).await?
+        {
+            timeout_at(until, end).await.unwrap_or(Ok(()))?;
+            has_waited = true;
+        }
+        Ok(has_waited)
     }
 
     async fn await_all(&self, prefix: Key<UnderWay>) -> Result<()> {

@@ -18,6 +18,7 @@ use tessera_metadata::Transaction;
 use tessera_migration::{is_legacy, is_switched};
 use tessera_runtime::fault;
 use tessera_store::Purged;
+use tokio::time::Instant;
 
 use super::ProxyRules;
 use crate::authority::forwarding_rule::patiently;
@@ -69,6 +70,7 @@ impl ProxyRules {
             let queues = Queues::new(self.metadata.clone());
             first = Some(queues.take_turn(&first_writes(to.id), FIRST_PUSH_TURN).await);
         }
+        let until = Instant::now() + self.seals.longest_hold();
         loop {
             let (seen, changes, is_started) = tokio::try_join!(biased;
                 patiently(|| self.seals.settled(&to.name).err_into()),
@@ -82,6 +84,9 @@ impl ProxyRules {
                     None => return Ok(None),
                 }
             };
+            if patiently(|| self.pending_writes.await_quiet(&to, until)).await? {
+                continue;
+            }
             let Some(note) = patiently(|| self.pending_writes.note_passed(&to)).await? else {
                 continue;
             };

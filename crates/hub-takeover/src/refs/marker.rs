@@ -104,7 +104,7 @@ impl RefChecks {
         if needed.is_empty() {
             return Ok(());
         }
-        marking.hold = self.pending_writes.hold_passed_writes(sealed.id).await?;
+        marking.hold = self.pending_writes.hold_writes(sealed.id).await?;
         Err(Error::Overtaken)
     }
 

@@ -1,0 +1,15 @@
+# A busy repository never switched on a slow hub
+
+**Found by.** A tester of the last round, with one writer, one reader and a hub that takes 1.2 s for each request.
+
+**How it showed.** Reads waited eight seconds again and again, and the switch never came.
+
+**Cause.** A seal gets at most eight seconds, since a client's HEAD allows ten. A seal that finds a new commit makes about nine requests in a row, and one that finds none makes four. Each break let the waiting writer in, so every seal found a new commit.
+
+**Fix.** Once the patience has stopped doubling, the worker holds writes between seals too, with the record that already held passed writes for a marker. It does so for three seals in a row, and a write waits for at most 48 s. Only timers changed, so no model did.
+
+**Test.** `migration::switch::once_seals_get_no_more_time_a_break_lets_no_write_in`.
+
+**Cost.** A write to a repository whose seal has been broken three times makes one more metadata read. If its worker dies during a hold, it waits for up to 25 s.
+
+**What is left.** A hub that needs two seconds for each request cannot be listed in eight, even with nothing new. A steady reader then still stops the switch, until `--seal-patience` is raised.
