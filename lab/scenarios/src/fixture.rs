@@ -47,6 +47,10 @@ pub const SIXTH: &str = "0.3.0";
 pub const SEVENTH: &str = "0.4.0";
 /// The same, with its packs on three of its own disks.
 pub const SEVENTH_ON_DISKS: &str = "0.4.0-disks";
+/// The first build at format level 6.
+pub const EIGHTH: &str = "level-6";
+/// The same, with its packs on three of its own disks.
+pub const EIGHTH_ON_DISKS: &str = "level-6-disks";
 
 /// A fresh copy of what one release stored, and its legacy hub, which is running.
 #[derive(Debug)]

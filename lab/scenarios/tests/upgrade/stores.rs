@@ -44,8 +44,8 @@ async fn splits(release: &str) -> Result<()> {
 }
 
 /// The disks' servers have new addresses. An unpacked store is a copy, so it too must claim them.
-async fn claims_its_disks(from_backup: bool) -> Result<()> {
-    let fixture = Fixture::unpack(fixture::SEVENTH_ON_DISKS, &[]).await?;
+async fn claims_its_disks(release: &str, from_backup: bool) -> Result<()> {
+    let fixture = Fixture::unpack(release, &[]).await?;
     let backup = fixture.backup().display().to_string();
     let (data, claim) = match from_backup {
         true => (Arc::new(tempfile::tempdir()?), vec!["restore", &backup]),
@@ -64,12 +64,14 @@ async fn claims_its_disks(from_backup: bool) -> Result<()> {
 
 #[tokio::test]
 async fn a_store_on_its_own_disks_opens_whole_and_finishes_its_migration() -> Result<()> {
-    claims_its_disks(false).await
+    claims_its_disks(fixture::SEVENTH_ON_DISKS, false).await?;
+    claims_its_disks(fixture::EIGHTH_ON_DISKS, false).await
 }
 
 #[tokio::test]
 async fn a_backup_and_its_disks_restore_whole_and_finish_their_migration() -> Result<()> {
-    claims_its_disks(true).await
+    claims_its_disks(fixture::SEVENTH_ON_DISKS, true).await?;
+    claims_its_disks(fixture::EIGHTH_ON_DISKS, true).await
 }
 
 async fn finish_migration(mut fixture: Fixture, node: &Node) -> Result<()> {
@@ -124,3 +126,4 @@ release!(fourth_release, fixture::FOURTH);
 release!(fifth_release, fixture::FIFTH);
 release!(sixth_release, fixture::SIXTH);
 release!(seventh_release, fixture::SEVENTH);
+release!(eighth_release, fixture::EIGHTH);
