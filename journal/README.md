@@ -125,6 +125,7 @@ The testers and reviewers that these pages name are models.
 | | [What a push waits for](pushes.md) | |
 | | [More partitions](splitting.md), [an etcd member at a new address](member-addresses.md) | That a record's key says where it belongs. |
 | | [Reading from the quicker two members](two-member-reads.md), [what etcd costs](etcd-cost.md) | That two equal answers are enough, and that syncing often is free. |
+| | [Less work for an etcd member that is behind](lagging-members.md) | That keeping every sync suffices. |
 | | [Reads that do not wait for etcd's disk](reads-beside-syncs.md), [where its requests come from](etcd-requests.md) | That a read waits for the log, and that three members sync at different times. |
 | | [Moving partitions between etcd groups](regrouping.md) | That a position in its name protects an object wherever its pin is. |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |
@@ -140,6 +141,7 @@ The testers and reviewers that these pages name are models.
 | | [What a write costs on own disks](own-disks-writes.md) | That checksums cost their arithmetic, and not their passes over memory. |
 | | [Pushes on busy disks](writes-on-busy-disks.md) | That long packs made pushes late, and then that they never did. |
 | | [The second key, and other holes of own disks](own-disks-holes.md) | That no gateway ever writes an entry of a log twice. |
+| | [Nothing waits while it holds what others need](nothing-stands-still.md) | |
 | | [A copy counts only with evidence](evidence-for-copies.md) | |
 | | [Repair on own disks](own-disks-repair.md) | That free space says which disk should give volumes away. |
 | | [A server that is lost at peak](lost-machines.md) | That a probe is quick enough for a short pull. |

@@ -70,10 +70,11 @@ impl FormatLevel {
 
     /// It adds:
     /// - stricter rules for prunes, squashes, repairs and verdicts, which an older node would not keep
-    /// - each commit's arrival, the heads that branches have passed, and the time of the upgrade
+    /// - each commit's arrival, the heads that branches have passed or that forced pushes have left, and the time of the upgrade
     /// - the mark of a squash in a repository's record, and the marks of changed lists
     /// - rules in a `.gitattributes` that has a zero byte, which an older node cannot serve
     /// - the level of each round and verdict of `verify`, and the marks of late commits that await their branch
+    /// - the heads that exports were about to send, and the time of the legacy hub's last answer about a token
     /// - the start at which each disk was last compared, and the doubts of copies
     pub const SIX: Self = Self(6);
 
