@@ -12,7 +12,7 @@ Two tables hold the evidence, from format level six on.
 | Table | Holds | Written by |
 |---|---|---|
 | `disks-compared` | For each disk, the start at which it was last compared. No entry means never. | The leader, after it has stored that comparison's doubts |
-| `doubted-copy` | For one copy, what must be checked, what failed, and when its disk was first and last at fault | A comparison, a scrub, or a read whose mend has failed |
+| `doubted-copy` | For one copy, what must be checked, what failed, and when its disk was first and last at fault | A comparison, a scrub, or a read that meets a gap, or damage that it cannot have mended |
 
 A copy counts if its disk answers, its start is the compared one, and it has no doubt. One function checks a volume, for the scrub, the comparison and the retry of a doubt.
 A doubt names up to 16 objects, so a lost call costs one more read and not one of 64 GiB. It is tried again after a pause that doubles. If the disk is still at fault after `repair_after`, the volume moves, and that disk is its last choice for 30 days.

@@ -31,6 +31,8 @@ pub(crate) struct Attempts {
     pub(crate) place_in_line: Mutex<()>,
     /// Whether the read fails as `Busy` where it would take that place.
     pub(crate) never_waits: bool,
+    /// The complete holders that have denied the object.
+    pub(crate) deniers: parking_lot::Mutex<Vec<Arc<Link>>>,
 }
 
 #[tessera_runtime::boxed]

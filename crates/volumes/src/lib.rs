@@ -17,6 +17,7 @@
 //! | how it hears of a dead one from others | `silent.rs` |
 
 mod bucket;
+mod doubts;
 mod hedge;
 mod link;
 mod open;

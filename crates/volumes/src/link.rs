@@ -13,9 +13,11 @@ use parking_lot::Mutex;
 use tessera_disk::{
     Connector, Disk, DiskId, DiskRecord, DiskState, Doubt, Error, Result, Scope, VolumeId,
 };
-use tessera_metadata::{FormatLevel, Metadata};
+use tessera_metadata::Metadata;
 use tessera_objects::relative_request_time;
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::doubts::Doubts;
 
 /// A call that has waited this long, while the disk has answered no other, has a probe sent.
 const SUSPICION: Duration = Duration::from_millis(100);
@@ -39,6 +41,7 @@ pub(crate) struct Link {
     connector: Arc<dyn Connector>,
     state: Mutex<State>,
     reads: AtomicU32,
+    doubts: Arc<Doubts>,
 }
 
 struct State {
@@ -81,7 +84,8 @@ impl Link {
             usual_read: (Duration::ZERO, now),
             mending: BTreeSet::new(),
         };
-        Self { id, metadata, connector, state: state.into(), reads: AtomicU32::new(0) }
+        let doubts = Doubts::new(metadata.clone());
+        Self { id, metadata, connector, state: state.into(), reads: AtomicU32::new(0), doubts }
     }
 
     pub(crate) fn record(&self) -> Arc<DiskRecord> {
@@ -212,27 +216,32 @@ impl Link {
         WatchedRead { link: self, bytes, began: Instant::now(), was_declined: false }
     }
 
-    /// Has the disk replace its damaged copy, in the background. If that fails, the copy is left in doubt.
+    /// Has the disk replace its damaged copy, in the background. If that fails, or the disk has enough to mend,
+    /// the copy is left in doubt.
     pub(crate) fn mend(self: &Arc<Self>, volume: VolumeId, name: &str) {
+        let doubt = Doubt::new(volume, self.id, Scope::of(name));
         let (link, name, mut state) = (self.clone(), name.to_owned(), self.state.lock());
-        if state.mending.len() < MENDS_AT_ONCE && state.mending.insert(name.clone()) {
-            tokio::spawn(async move {
-                let outcome = link.call(async |disk| disk.mend(volume, &name).await).await;
-                tracing::warn!(disk = %link.id, name, ?outcome, "a read met a damaged copy");
-                if let Err(error) = outcome
-                    && let Err(error) = link.doubt(volume, &name, error).await
-                {
-                    tracing::warn!(disk = %link.id, name, %error, "a damaged copy is left to the scrub");
-                }
-                link.state.lock().mending.remove(&name);
-            });
+        if state.mending.contains(&name) {
+            return;
         }
+        if state.mending.len() >= MENDS_AT_ONCE {
+            return self.doubts.raise(doubt);
+        }
+        state.mending.insert(name.clone());
+        tokio::spawn(async move {
+            let outcome = link.call(async |disk| disk.mend(volume, &name).await).await;
+            tracing::warn!(disk = %link.id, name, ?outcome, "a read met a damaged copy");
+            if let Err(error) = outcome {
+                link.doubts.raise(Doubt { cause: Some(format!("{name}: {error}")), ..doubt });
+            }
+            link.state.lock().mending.remove(&name);
+        });
     }
 
-    async fn doubt(&self, volume: VolumeId, name: &str, error: Error) -> Result<()> {
-        self.metadata.require_format(FormatLevel::SIX).await?;
-        let cause = Some(format!("{name}: {error}"));
-        Doubt { cause, ..Doubt::new(volume, self.id, Scope::of(name)) }.raise(&self.metadata).await
+    /// The disk has denied an object that another holder has. That may be half written or half deleted, which
+    /// only a worker can tell, so it is not simply mended.
+    pub(crate) fn note_gap(&self, volume: VolumeId) {
+        self.doubts.raise(Doubt::new(volume, self.id, Scope::Listing));
     }
 }
 

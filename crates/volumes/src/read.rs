@@ -103,7 +103,10 @@ impl Volumes {
 
     async fn ask_holders<T: Send, F: Future<Output = Result<T, DiskError>> + Send>(
         &self,
-        (volume, Attempts { first_asked, place_in_line, never_waits }): (&Volume, &Attempts),
+        (volume, Attempts { first_asked, place_in_line, never_waits, deniers }): (
+            &Volume,
+            &Attempts,
+        ),
         name: &str,
         bytes: u64,
         call: &(impl Fn(Arc<dyn Disk>, bool) -> F + Sync),
@@ -146,7 +149,10 @@ impl Volumes {
                 () = is_late => continue,
             };
             let error = match answer {
-                Ok(answer) => return Ok(answer),
+                Ok(answer) => {
+                    deniers.lock().drain(..).for_each(|it| it.note_gap(volume.record.id));
+                    return Ok(answer);
+                }
                 Err(DiskError::Busy) if may_decline => {
                     fit.push_back((holder, true));
                     continue;
@@ -161,6 +167,11 @@ impl Volumes {
             match error {
                 DiskError::Damaged { .. } => holder.mend(volume.record.id, name),
                 _ => self.records.doubt(volume),
+            }
+            if matches!(error, DiskError::NotFound { .. })
+                && volume.record.is_complete_on(holder.id)
+            {
+                deniers.lock().push(Arc::clone(holder));
             }
             failures.add(volume, holder, error);
         }

@@ -429,6 +429,50 @@ async fn a_damaged_copy_that_a_read_cannot_have_mended_is_left_in_doubt() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_copy_that_lacks_what_another_holder_sends_is_left_in_doubt() {
+    let cluster = Cluster::start(3).await;
+    let (node, name) = (cluster.node(), put(&cluster.node(), 0).await.unwrap());
+    let deleted = put(&node, 1).await.unwrap();
+    node.delete(&deleted).await.unwrap();
+    assert!(matches!(get(&node, &deleted).await, Err(Error::NotFound { .. })));
+    sleep(Duration::from_secs(1)).await;
+    assert!(Doubt::all(&cluster.metadata).await.unwrap().is_empty());
+
+    cluster.lose_files(0).await;
+    // The second gap is met just after a worker has ended the first one's doubt.
+    for _ in 0..2 {
+        assert_eq!(get(&node, &name).await.unwrap(), noise(0, 1000));
+        sleep(Duration::from_secs(6)).await;
+        let [doubt] = &Doubt::all(&cluster.metadata).await.unwrap()[..] else { panic!("not one") };
+        assert_eq!(
+            doubt.value,
+            Doubt::new(volume_of(&name), cluster.machines[0].0, Scope::Listing)
+        );
+        Doubt::end(&cluster.metadata, doubt).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_damaged_copy_that_reads_meet_at_once_is_mended_or_left_in_doubt() {
+    let cluster = Cluster::start(3).await;
+    let (node, mut names) = (cluster.node(), Vec::new());
+    for number in 0..12 {
+        names.push(put(&node, number).await.unwrap());
+    }
+    cluster.rot_files(0).await;
+    cluster.set(0, Fault::Slow(Duration::from_millis(1)));
+    (1..3).for_each(|machine| cluster.set(machine, Fault::Killed));
+    futures::future::join_all(names.iter().map(|name| get(&node, name))).await;
+    sleep(Duration::from_secs(11)).await;
+    let doubts = Doubt::all(&cluster.metadata).await.unwrap();
+    assert!(!doubts.is_empty());
+    for name in names {
+        let is_doubted = doubts.iter().any(|it| it.value.scope.reads(&name));
+        assert!(is_doubted || get(&node, &name).await.is_ok(), "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn writes_that_a_full_disk_goes_on_refusing_leave_nothing_on_the_others() {
     let cluster = Cluster::start(3).await;
     let node = cluster.node();
