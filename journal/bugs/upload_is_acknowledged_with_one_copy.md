@@ -7,7 +7,7 @@
 **Cause.** An upload waited for one cell, and the node made the second copy afterwards. Only imports waited for that, for 8 s at most.
 
 **Fix.** An upload writes both copies from memory, and publishes them in one transaction, as a compaction does in `models/copies.pml`. So an upload that reuses the pack cannot be acknowledged sooner either. The imports' wait is gone.
-A pack is published with one copy only if no second cell takes it. The last cell that could is given up after 2.5 s if it answers nothing, and otherwise after 8 s and a second for each 2 MiB. It used to be given up whenever it was slower than the cell that had the first copy.
+A pack is published with one copy only if no second cell takes it. The last cell that could is given up after 2.5 s if it answers nothing, and otherwise [once it has stopped taking writes](burst_of_uploads_gets_one_copy.md). It used to be given up whenever it was slower than the cell that had the first copy.
 
 **What was considered.** To wait before the root for the node's backlog, as imports did. That reads each pack again, and misses packs that another node has just published.
 

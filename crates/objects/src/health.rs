@@ -47,6 +47,9 @@ struct State {
     /// When each write in flight began, with a serial number to tell them apart.
     writes: BTreeSet<(Instant, u64)>,
     serial: u64,
+    /// Of those writes.
+    bytes: u64,
+    taken_at: Option<Instant>,
     avoided_until: Option<Instant>,
     /// A moving average of how long a write of a few bytes takes, once there has been one.
     usual_write: Option<Duration>,
@@ -56,6 +59,15 @@ struct State {
 pub(crate) struct Summary {
     pub(crate) writes_in_flight: usize,
     pub(crate) usual_write: Option<Duration>,
+}
+
+/// This node's writes to one cell that are queued or under way.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backlog {
+    /// Their size.
+    pub bytes: u64,
+    /// When the cell last took one.
+    pub moved_at: Option<Instant>,
 }
 
 impl Health {
@@ -77,6 +89,11 @@ impl Health {
             || state.avoided_until.is_some_and(|until| Instant::now() < until)
     }
 
+    pub(crate) fn backlog(&self) -> Backlog {
+        let state = self.state.lock();
+        Backlog { bytes: state.bytes, moved_at: state.taken_at }
+    }
+
     pub(crate) fn avoid(&self) {
         self.state.lock().avoided_until = Some(Instant::now() + PENALTY);
     }
@@ -84,6 +101,7 @@ impl Health {
     pub(crate) fn watch_write(&self, bytes: u64) -> WatchedWrite<'_> {
         let mut state = self.state.lock();
         state.serial += 1;
+        state.bytes += bytes;
         let id = (Instant::now(), state.serial);
         state.writes.insert(id);
         WatchedWrite { health: self, id, bytes, succeeded: None }
@@ -108,9 +126,11 @@ impl Drop for WatchedWrite<'_> {
     fn drop(&mut self) {
         let mut state = self.health.state.lock();
         state.writes.remove(&self.id);
+        state.bytes -= self.bytes;
         let (took, slowest) = (self.id.0.elapsed(), &self.health.slowest);
         if self.succeeded == Some(true) {
             slowest.note(took);
+            state.taken_at = Some(Instant::now());
             let usual = state.usual_write.get_or_insert_default();
             *usual = (*usual * 7 + took.div_f64(relative_request_time(self.bytes))) / 8;
         } else if self.succeeded == Some(false) || took >= slowest.patience() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future;
 use tessera_runtime::random;
 
-use crate::{Cell, CellState, Error, MOST_VOLUMES, ObjectKey, Objects, Payload, Result};
+use crate::{Backlog, Cell, CellState, Error, MOST_VOLUMES, ObjectKey, Objects, Payload, Result};
 
 /// Longer than it takes for a cell to count as stalled, so that a second try goes elsewhere.
 const OUTRUN_AFTER: Duration = Duration::from_secs(4);
@@ -111,6 +111,11 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         while !self.is_outrun(cell) {
             tokio::time::sleep(OUTRUN_AFTER / 4).await;
         }
+    }
+
+    /// What a write to `cell` shares its way with.
+    pub fn backlog(&self, cell: Cell) -> Backlog {
+        self.open_cell(cell).map(|open| open.health.backlog()).unwrap_or_default()
     }
 
     /// Has a cell count as stalled for a while, since it has failed to answer something other than a write.

@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tessera_metadata::Metadata;
 use tessera_objects::{Bucket, MemoryBucket, Objects, Owner, Payload, Result};
 use tessera_store::{Settings, Store};
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// What a bucket keeps of an object that it has acknowledged.
@@ -22,6 +23,8 @@ pub(crate) struct Faulty {
     bucket: MemoryBucket,
     pub(crate) next_put: Mutex<Option<Harm>>,
     pub(crate) each_put_takes: Mutex<Duration>,
+    /// If there is one, writes take their time in turn.
+    pub(crate) queue: Mutex<Option<Arc<Semaphore>>>,
     pub(crate) each_get_takes: Mutex<Duration>,
     pub(crate) down_until: Mutex<Option<Instant>>,
     pub(crate) failing: Mutex<Option<String>>,
@@ -33,6 +36,8 @@ pub(crate) struct Faulty {
 #[tessera_runtime::boxed]
 impl Bucket for Faulty {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
+        let queue = self.queue.lock().clone();
+        let _turn = OptionFuture::from(queue.map(Semaphore::acquire_owned)).await;
         let delay = *self.each_put_takes.lock();
         if !delay.is_zero() {
             sleep(delay).await;

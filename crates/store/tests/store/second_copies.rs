@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tessera_metadata::Metadata;
 use tessera_objects::{Layout, Objects, Owner};
 use tessera_runtime::simulation;
 use tessera_store::{Origin, PackRecord, Settings, Store, Wanted, WriteOptions};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::faulty::Faulty;
@@ -49,5 +51,27 @@ async fn a_write_goes_on_with_one_copy_if_the_other_cell_hangs() {
             let (copies, seconds) = copies_after_a_write(origin, HOUR, get).await;
             assert!(copies == [1, 1] && seconds <= most_seconds, "{copies:?} in {seconds} s");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_file_of_a_burst_has_both_copies_while_the_slower_cell_gets_further() {
+    let _simulation = simulation::enter(1, None);
+    // The writes queue, or else all end late together.
+    for (at_once, seconds, bytes) in [(1, 3, MIB / 2), (12, 15, MIB)] {
+        let slow = Faulty::default();
+        *slow.queue.lock() = Some(Semaphore::new(at_once).into());
+        *slow.each_put_takes.lock() = Duration::from_secs(seconds);
+        let objects =
+            Objects::new(Owner::default(), vec![Arc::new(Faulty::default()), Arc::new(slow)]);
+        objects.adopt(Layout { edition: 1, copies: 2, ..Layout::default() }).unwrap();
+        let store = Store::new(Metadata::in_memory(4), objects, Settings::default());
+        let write = async |seed| {
+            let (file, options) = (noise(seed, bytes), WriteOptions::default());
+            write_as(&store, repository("a"), claim(&file), options, &file).await.unwrap();
+        };
+        join_all((0..12).map(write)).await;
+        let packs = records::<PackRecord>(&store).await;
+        assert_eq!(Vec::from_iter(packs.iter().map(|it| it.copies().count())), [2; 12]);
     }
 }
