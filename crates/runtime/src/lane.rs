@@ -3,6 +3,9 @@
 //! Calls that share an engine all end late together. Given too many bytes at once, each would miss its
 //! deadline and be sent again. So a lane lets in only as many as the engine has lately moved in a
 //! *target* time, and a call's deadline starts when it enters. The rest wait for as long as the lane moves.
+//!
+//! An engine may instead limit each call alone, and what it has moved then says little of what it could. So
+//! while company costs the calls no time, the lane tries more.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -18,6 +21,10 @@ const LEAST_WINDOW_BYTES: u64 = 2 << 20;
 /// The window grows to at most this many times what has been seen to pass, since a few bytes may only
 /// have gone into a cache.
 const GROWTH: f64 = 4.0;
+/// A trial lets in this many times what has been seen to pass, so that two fit where one did.
+const TRIAL_GROWTH: f64 = 2.5;
+/// Company has cost a call no time if it took at most this many times as long as one that was alone.
+const AS_IF_ALONE: f64 = 1.25;
 /// What is under way may take this many times as long as expected.
 const TOLERANCE: f64 = 3.0;
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,6 +36,8 @@ pub struct LaneSettings {
     pub calls: usize,
     /// How long a call should take once it has entered.
     pub target: Duration,
+    /// How long the calls of a trial may take, if they turn out to share the engine. `target` means no trials.
+    pub longest_trial: Duration,
     /// How many bytes enter at once while nothing is known of the engine.
     pub first_window_bytes: u64,
     /// After how long without an answer it has stalled, at the least and at the most.
@@ -52,6 +61,8 @@ struct State {
     transfers: BTreeMap<u64, Transfer>,
     /// When the engine last answered, or else got work after it had had none.
     moved_at: Instant,
+    /// How long the latest transfer took that had next to no company.
+    time_alone: Duration,
 }
 
 struct Transfer {
@@ -73,8 +84,14 @@ impl Lane {
     /// An empty lane.
     pub fn new(settings: LaneSettings) -> Self {
         let (window_bytes, moved_at) = (settings.first_window_bytes, Instant::now());
-        let state =
-            State { window_bytes, callers: 0, arrivals: 0, transfers: BTreeMap::new(), moved_at };
+        let state = State {
+            window_bytes,
+            callers: 0,
+            arrivals: 0,
+            transfers: BTreeMap::new(),
+            moved_at,
+            time_alone: Duration::ZERO,
+        };
         Self {
             window: Gate::leaving_a_third(window_bytes),
             slots: Semaphore::new(settings.calls),
@@ -126,8 +143,8 @@ impl Lane {
 impl Passage<'_> {
     /// Ends a call, which the engine has answered or else failed.
     pub fn end(self, is_answered: bool) {
-        let (mut state, target) = (self.lane.state.lock(), self.lane.settings.target);
-        let now = Instant::now();
+        let LaneSettings { target, longest_trial, .. } = self.lane.settings;
+        let (mut state, now) = (self.lane.state.lock(), Instant::now());
         if is_answered {
             state.moved_at = now;
         }
@@ -136,10 +153,19 @@ impl Passage<'_> {
         for other in state.transfers.values_mut() {
             other.moved_bytes += bytes * (now - other.began).div_duration_f64(took).min(1.0);
         }
-        let rounds = target.div_duration_f64(took).min(GROWTH);
+        let under_way: u64 = state.transfers.values().map(|it| it.bytes).sum();
+        if own.moved_bytes + (under_way as f64) < bytes / 2.0 {
+            state.time_alone = took;
+        }
+        let is_prompt =
+            took <= state.time_alone.mul_f64(AS_IF_ALONE).min(longest_trial).max(target);
+        let mut rounds = target.div_duration_f64(took).min(GROWTH);
+        if is_prompt {
+            rounds = rounds.max(longest_trial.div_duration_f64(took).min(TRIAL_GROWTH));
+        }
         let shown_bytes = ((own.moved_bytes + bytes) * rounds) as u64;
         // A prompt call may have had too little company to show all that the engine can do.
-        let least_bytes = if took <= target { state.window_bytes } else { LEAST_WINDOW_BYTES };
+        let least_bytes = if is_prompt { state.window_bytes } else { LEAST_WINDOW_BYTES };
         let window_bytes = shown_bytes.max(least_bytes);
         if std::mem::replace(&mut state.window_bytes, window_bytes) != window_bytes {
             self.lane.window.resize(window_bytes);
@@ -169,7 +195,23 @@ mod tests {
 
     fn lane() -> Lane {
         let (target, patience) = (3 * SECOND, 10 * SECOND..=40 * SECOND);
-        Lane::new(LaneSettings { calls: 16, target, first_window_bytes: 16 * MIB, patience })
+        Lane::new(LaneSettings {
+            calls: 16,
+            target,
+            longest_trial: target,
+            first_window_bytes: 16 * MIB,
+            patience,
+        })
+    }
+
+    fn lane_with_trials() -> Lane {
+        Lane::new(LaneSettings {
+            calls: 16,
+            target: 15 * SECOND,
+            longest_trial: 45 * SECOND,
+            first_window_bytes: 32 * MIB,
+            patience: 90 * SECOND..=90 * SECOND,
+        })
     }
 
     /// The longest that a call took in its turn, and the time for all, on an engine that they share evenly.
@@ -205,6 +247,31 @@ mod tests {
         assert!(join_all((0..16).map(|_| lane.enter(64 * MIB))).now_or_never().is_some());
         burst(&lane, MIB, MIB).await;
         assert!(burst(&lane, MIB, MIB).await.0 < 7 * SECOND);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_engine_that_limits_each_call_alone_soon_gets_many() {
+        for (bytes, time) in
+            [(60 * MIB, 12 * SECOND), (15 * MIB, 14 * SECOND), (64 * MIB, 20 * SECOND)]
+        {
+            let (lane, began) = (lane_with_trials(), Instant::now());
+            let call = async |_| {
+                let passage = lane.enter(bytes).await;
+                sleep(time).await;
+                passage.end(true);
+            };
+            join_all((0..48).map(call)).await;
+            assert!(began.elapsed() <= 8 * time, "{time:?} {:?}", began.elapsed());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn trials_on_an_engine_that_calls_share_end_in_time() {
+        for (bytes, rate) in [(2, 1), (2, 3), (15, 1), (15, 3), (64, 2), (64, 3), (64, 5), (64, 20)]
+        {
+            let (longest, _) = burst(&lane_with_trials(), bytes * MIB, rate * MIB).await;
+            assert!(longest <= 46 * SECOND, "{bytes} MiB at {rate}: {longest:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

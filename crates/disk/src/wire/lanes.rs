@@ -16,6 +16,8 @@ use crate::Request;
 const WRITES: LaneSettings = LaneSettings {
     calls: 16,
     target: Duration::from_secs(3),
+    // The writes to one disk always share it.
+    longest_trial: Duration::from_secs(3),
     first_window_bytes: 16 << 20,
     patience: Duration::from_secs(10)..=Duration::from_secs(42),
 };
