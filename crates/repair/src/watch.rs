@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tessera_disk::{COPIES, DiskId, DiskRecord, Error, Result};
+use tessera_metadata::FormatLevel;
 use tessera_runtime::Timestamp;
 use tessera_volumes::SilentDisks;
 
@@ -34,7 +35,14 @@ pub(crate) struct Round {
 impl Repair {
     pub(crate) async fn ask_disks(&self, watch: &mut Watch) -> Result<Round> {
         let fleet = Fleet::read(&self.metadata).await?;
+        let is_upgraded = self.metadata.has_format(FormatLevel::SIX).await?;
         let probes = fleet.members().map(|record| async move {
+            // It would still answer, but it can read no record, and so obey no seal.
+            if is_upgraded && record.format_level < Some(FormatLevel::SIX) {
+                let cause =
+                    "the format level has shut its server out; restart that on this release";
+                return (record, Err(Error::unavailable(cause)));
+            }
             let found = within(PROBE_TIME, self.connector.connect(record).describe()).await;
             let unproved = || Error::unavailable("it makes no marks; see its server's log");
             (record, found.and_then(|it| it.is_proved.then_some(it.start).ok_or_else(unproved)))

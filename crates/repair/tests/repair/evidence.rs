@@ -305,6 +305,29 @@ fn a_disk_server_of_an_earlier_release_is_named_until_it_is_restarted_or_silent(
 }
 
 #[test]
+fn a_disk_server_that_the_format_level_has_shut_out_is_silent_until_it_is_upgraded() {
+    simulate(1, None, async {
+        let cluster = Cluster::of(3).await;
+        cluster.volume([0, 1, 2], "a", 1).await;
+        sleep(AFTER / 60).await;
+        // It goes on answering, and makes no more marks.
+        cluster.refusals.lock().insert(0, || MediumError::Full);
+        let forget = |it: &mut DiskRecord| (it.start, it.format_level) = (None, None);
+        DiskRecord::change(&cluster.metadata, cluster.id(0), forget).await.unwrap();
+        cluster.repairer(NEVER);
+        sleep(AFTER / 2).await;
+        let record = cluster.metadata.get(&DiskRecord::key(cluster.id(0))).await.unwrap().unwrap();
+        assert!(record.value.silent_since.is_some());
+        assert_eq!(cluster.short().await, 1);
+
+        cluster.refusals.lock().clear();
+        cluster.start(0, cluster.bucket(0)).await;
+        sleep(AFTER).await;
+        cluster.assert_whole().await;
+    });
+}
+
+#[test]
 fn a_failure_moves_nothing_while_the_check_that_follows_it_is_still_running() {
     simulate(1, None, async {
         let cluster = Cluster::of(4).await;
