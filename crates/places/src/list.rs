@@ -105,7 +105,7 @@ pub trait Directory: Send + Sync + 'static {
 
 /// The best list among `fit` disks, which come in the order of preference. It is on as many machines as
 /// it can be, then spread over the zones, and then as much like `present` as it can be.
-/// Five places cannot be read without three of them, so two zones get two each, and either can be lost.
+/// Five places cannot be read without three of them, so no zone gets a third while the others have two.
 pub fn choose(fit: &[Member], present: &[Member]) -> Vec<Member> {
     let mut chosen = Vec::<Member>::new();
     let count_in =
@@ -117,8 +117,7 @@ pub fn choose(fit: &[Member], present: &[Member]) -> Vec<Member> {
         };
         let free = fit.iter().filter(|it| chosen.iter().all(|taken| taken.machine != it.machine));
         let Some(best) = free.min_by_key(cost) else { break };
-        let is_halved = chosen.iter().all(|it| count_in(&chosen, &it.zone) == 2);
-        if chosen.len() == MOST_PLACES - 1 && is_halved && count_in(&chosen, &best.zone) > 0 {
+        if chosen.len() == MOST_PLACES - 1 && count_in(&chosen, &best.zone) == 2 {
             break;
         }
         chosen.push(best.clone());
@@ -143,6 +142,7 @@ mod tests {
         };
         assert_eq!(places_in(&["a", "a", "a", "b", "b", "b"]), "aabb");
         assert_eq!(places_in(&["a", "a", "a", "b", "b", "c"]), "aabbc");
+        assert_eq!(places_in(&["a", "a", "a", "b", "c"]), "aabc");
         assert_eq!(places_in(&["a", "a", "a", "a", "a", "b"]), "aaaab");
         assert_eq!(places_in(&["a"; 6]), "aaaaa");
     }
