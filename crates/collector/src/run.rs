@@ -54,6 +54,8 @@ pub(crate) struct Run<'a> {
     pub(crate) has_unlogged_removals: AtomicBool,
     pub(crate) spared: Mutex<Spared>,
     pub(crate) allowances: AllowancesLeft,
+    /// As much as a sweep may waste, for judging before the sweep what it will take.
+    to_await: Allowance,
     /// The only partitions that its steps cover, if it is helping another run.
     pub(crate) stretch: Option<Range<u16>>,
     /// How many partitions it works on at once.
@@ -112,6 +114,7 @@ impl<'a> Run<'a> {
             has_unlogged_removals: AtomicBool::new(false),
             spared: Mutex::default(),
             allowances: Allowances { to_delete: 0, to_waste: UNPROFITABLE_BYTES }.into(),
+            to_await: Allowance(UNPROFITABLE_BYTES.into()),
             stretch: None,
             width: LEAST_WIDTH,
             record_turns: Semaphore::new(RECORDS_IN_ALL),
@@ -242,6 +245,16 @@ impl<'a> Run<'a> {
         is_profitable(record, chunks) || self.allowances.to_waste.take(record.object_bytes)
     }
 
+    /// Whether a sweep is likely to find a pack's condemned chunks worth their cost.
+    pub(crate) fn will_be_worth_sweeping(&self, record: &PackRecord) -> bool {
+        is_profitable(record, &record.condemned) || self.to_await.take(record.object_bytes)
+    }
+
+    /// What is left of the deletion cap.
+    pub(crate) fn cap_bytes(&self) -> u64 {
+        self.allowances.to_delete.0.load(Ordering::Relaxed)
+    }
+
     /// Takes bytes from the deletion cap, or reports them as held back by it.
     pub(crate) fn may_delete(&self, bytes: u64) -> bool {
         let is_allowed = self.allowances.to_delete.take(bytes);
@@ -273,7 +286,7 @@ impl<'a> Run<'a> {
 }
 
 /// Whether a pack is rewritten for so few dead chunks, whatever is left of the allowance.
-pub(crate) fn is_profitable(record: &PackRecord, chunks: &ChunkSet) -> bool {
+fn is_profitable(record: &PackRecord, chunks: &ChunkSet) -> bool {
     chunks.len() * WORTH_COMPACTING >= record.present.len()
 }
 

@@ -5,12 +5,15 @@
 //! condemned, and their grace can be over before the file has been purged. Leaving a pack out of a
 //! note is always safe (`models/gc.pml`).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
+use tessera_chunking::Hash;
+use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Partition, Versioned};
 use tessera_runtime::Timestamp;
 use tessera_store::{Manifest, PackRecord, Remains, RepositoryId, Root};
+use tokio::sync::OnceCell;
 
 use crate::Result;
 use crate::manifest::{Needs, needs_of};
@@ -18,7 +21,7 @@ use crate::marks::Marker;
 use crate::partitions::RECORDS_AT_ONCE;
 use crate::protocol::Noted;
 use crate::references::repository_of;
-use crate::run::{Run, is_profitable};
+use crate::run::{Run, share_of};
 
 #[tessera_runtime::boxed]
 impl Run<'_> {
@@ -30,7 +33,9 @@ impl Run<'_> {
         }
         self.tracker.begin("finding what can be undeleted");
         let marker = Marker::new(self.id, self.settings.marked_packs);
-        self.each_partition(self.own_partitions(), |it| self.mark_remains(it, &marker)).await?;
+        let cap = (&noted, &OnceCell::new());
+        self.each_partition(self.own_partitions(), |it| self.mark_remains(it, &marker, cap))
+            .await?;
         let (marks, noted) = (&marker.finish(), &noted);
         let spare = |partition| async move {
             let Some(packs) = noted.0.get(&partition) else { return Ok(()) };
@@ -51,21 +56,61 @@ impl Run<'_> {
         Ok(self.progress.lock().noted.clone())
     }
 
-    async fn mark_remains(&self, partition: Partition, marker: &Marker) -> Result<()> {
+    /// Whether the cap will hold some of the noted packs back.
+    async fn exceeds_the_cap(&self, noted: &Noted) -> Result<bool> {
+        let mut bytes = 0;
+        for packs in noted.0.values().flat_map(|packs| packs.chunks(RECORDS_AT_ONCE)) {
+            let keys =
+                Vec::from_iter(packs.iter().map(|it| PackRecord::key(self.metadata(), &it.0)));
+            for Versioned { value: it, .. } in
+                self.metadata().get_many(&keys).await?.iter().flatten()
+            {
+                bytes += share_of(it, &it.condemned) * it.copies().count() as u64;
+            }
+            if bytes > self.cap_bytes() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Expired remains spare only their manifest, in a capped run. It is so small that it would fit
+    /// in what is left of any cap, and nothing would then lead to the chunks that are held back.
+    async fn mark_remains(
+        &self,
+        partition: Partition,
+        marker: &Marker,
+        (noted, is_capped): (&Noted, &OnceCell<bool>),
+    ) -> Result<()> {
         let is_over = |at: Timestamp| at.age() >= self.options.grace;
         let mut deleted = self.uncleared(partition).await?;
         deleted.retain(|(_, retired)| !retired.is_fence && is_over(retired.at));
         let expired = &BTreeSet::from_iter(deleted.into_iter().map(|(id, _)| id));
         let all = self.metadata().scan_all(Key::<Remains>::new(partition)).err_into();
         let mark = |(key, Versioned { value: remains, .. }): (_, Versioned<Remains>)| async move {
-            if remains.purged_at.is_some_and(is_over) || expired.contains(&repository_of(&key)) {
-                return Ok(());
-            }
+            let has_expired =
+                remains.purged_at.is_some_and(is_over) || expired.contains(&repository_of(&key));
+            let only = match remains.root.manifest {
+                _ if !has_expired => None,
+                Manifest::Paged(pack)
+                    if *is_capped.get_or_try_init(|| self.exceeds_the_cap(noted)).await? =>
+                {
+                    Some(pack)
+                }
+                _ => return Ok(()),
+            };
             let _turn = self.turn_for_a_record().await;
-            match self.needs_if_readable(&remains.root).await? {
-                Some(needs) => marker.add(self.store, needs).await,
-                None => Ok(()),
+            let Some(mut needs) = self.needs_if_readable(&remains.root).await? else {
+                return Ok(());
+            };
+            if let Some(pack) = only {
+                let manifest = needs.chunks.remove_entry(&pack);
+                if !self.will_sweep_any(&needs.chunks).await? {
+                    return Ok(());
+                }
+                needs.chunks = BTreeMap::from_iter(manifest);
             }
+            marker.add(self.store, needs).await
         };
         all.try_for_each_concurrent(RECORDS_AT_ONCE, mark).await
     }
@@ -93,9 +138,13 @@ impl Run<'_> {
         if self.options.grace.is_zero() {
             return Ok(false);
         }
-        let Some(Needs { chunks, .. }) = self.needs_if_readable(root).await? else {
-            return Ok(false);
-        };
+        match self.needs_if_readable(root).await? {
+            Some(needs) => self.will_sweep_any(&needs.chunks).await,
+            None => Ok(false),
+        }
+    }
+
+    async fn will_sweep_any(&self, chunks: &BTreeMap<Hash, ChunkSet>) -> Result<bool> {
         let keys = Vec::from_iter(chunks.keys().map(|it| PackRecord::key(self.metadata(), it)));
         let records = self.metadata().get_many(&keys).await?;
         self.effort.add_records(keys.len() as u64);
@@ -103,7 +152,7 @@ impl Run<'_> {
             record.is_some_and(|Versioned { value: record, .. }| {
                 !record.damaged
                     && !record.condemned.intersection(needed).is_empty()
-                    && (!self.is_due(&record) || is_profitable(&record, &record.condemned))
+                    && (!self.is_due(&record) || self.will_be_worth_sweeping(&record))
             })
         }))
     }

@@ -208,3 +208,35 @@ async fn what_the_cap_holds_back_can_be_undeleted_until_it_is_swept() -> Result<
     ensure_file(&deleted, "main", PATH, &files[0]).await?;
     ensure_file(&purged, "main", PATH, &files[1]).await
 }
+
+#[tokio::test]
+async fn a_capped_run_keeps_the_way_back_to_a_near_copy() -> Result<()> {
+    let site = Site::start().await?;
+    let (operator, base) = (&site.node.operator, noise(1, 12 * MIB));
+    let (near, _) = site.model_with("near", &base).await?;
+    site.model_with("living", &base[..23 * MIB / 2]).await?;
+    near.delete().await?;
+    for _ in 0..3 {
+        operator.run(&["gc", "run", "--grace", "1ms", "--max-delete", "1KiB"]).await?;
+    }
+    operator.run(&["undelete", "ada/near"]).await?;
+    ensure_file(&near, "main", PATH, &base).await
+}
+
+#[tokio::test]
+async fn a_capped_run_does_not_take_the_manifest_of_what_it_holds_back() -> Result<()> {
+    let site = Site::start().await?;
+    let (operator, base) = (&site.node.operator, noise(1, 48 * MIB));
+    // It takes turns between two packs so often that its manifest has a pack of its own.
+    let mut tuned = base.clone();
+    tuned.iter_mut().step_by(150_000).for_each(|byte| *byte ^= 1);
+    let (model, _) = site.model_with("model", &base).await?;
+    model.push(lab_driver::Protocol::WholeFile, "main", PATH, tuned.clone()).await?;
+    model.delete().await?;
+    for _ in 0..3 {
+        let run = operator.json(&["gc", "run", "--grace", "1ms", "--max-delete", "100KiB"]).await?;
+        assert_eq!(run["swept_packs"], 0);
+    }
+    operator.run(&["undelete", "ada/model"]).await?;
+    ensure_file(&model, "main", PATH, &tuned).await
+}
