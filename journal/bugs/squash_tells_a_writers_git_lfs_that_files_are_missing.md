@@ -6,6 +6,5 @@
 
 **Cause.** git-lfs asks without its token first, and shows it only after a 401. [Files that a squash has dropped](squash_leaves_force_pushed_commits_public.md) got a 404 each.
 
-**Fix.** git-lfs gets a 401 if it wants a file that no ref of a squashed repository reaches. That includes hashes which were never there, so it reveals nothing.
-
-**Test.** `git_lfs_is_asked_for_its_token_if_it_wants_a_dropped_file`.
+**Still open.** We gave git-lfs a 401 for such a file, which [locked strangers out](one_dropped_file_locks_an_anonymous_clone_out.md), and undid that. The 404 now names the remedy, `git config lfs.access basic`.
+The next thing to try is a download URL that itself answers 401, since git-lfs remembers that for another address.

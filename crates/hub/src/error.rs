@@ -69,6 +69,10 @@ pub enum Error {
     Pruned(String),
     #[error("object {0} is not in this repository")]
     ObjectNotFound(Sha256),
+    #[error(
+        "no branch or tag has object {0}, and only writers get what a squash has dropped: to send your token, run git config lfs.access basic"
+    )]
+    ObjectOnlyForWriters(Sha256),
     #[error("object {sha256} has {stored} bytes, not {claimed}")]
     WrongObjectSize { sha256: Sha256, stored: u64, claimed: u64 },
     #[error("part {0} of this upload has not arrived: send it, and complete the upload again")]
@@ -185,9 +189,10 @@ impl Error {
             | Self::Gated { .. }
             | Self::NoLongerPublic
             | Self::RightsEnded => ErrorKind::Denied,
-            Self::EntryNotFound { .. } | Self::Pruned(_) | Self::ObjectNotFound(_) => {
-                ErrorKind::NotFound
-            }
+            Self::EntryNotFound { .. }
+            | Self::Pruned(_)
+            | Self::ObjectNotFound(_)
+            | Self::ObjectOnlyForWriters(_) => ErrorKind::NotFound,
             Self::WrongObjectSize { .. }
             | Self::MissingPart(_)
             | Self::InvalidParent

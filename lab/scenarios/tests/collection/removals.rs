@@ -255,13 +255,14 @@ fails('pruned', api.create_tag, tag='best', revision=arguments[0], exist_ok=True
 }
 
 #[tokio::test]
-async fn git_lfs_is_asked_for_its_token_if_it_wants_a_dropped_file() -> Result<()> {
+async fn git_lfs_is_told_how_a_writer_gets_a_dropped_file_and_never_asked_for_a_password()
+-> Result<()> {
     let site = Site::start().await?;
     let (model, old) = site.model_with("model", &noise(1, MIB)).await?;
     let new = model.push(Protocol::WholeFile, "main", PATH, noise(2, MIB)).await?.pointer;
     site.client.post(&model.api("super-squash/main"), &json!({})).await?;
     model.purge(&new.sha256).await?;
-    for (file, status) in [(old, 401), (new, 200)] {
+    for (file, is_dropped) in [(old, true), (new, false)] {
         let objects = json!([{ "oid": file.sha256, "size": file.size }]);
         let batch = site
             .client
@@ -270,7 +271,8 @@ async fn git_lfs_is_asked_for_its_token_if_it_wants_a_dropped_file() -> Result<(
         let batch = batch
             .header("user-agent", "git-lfs/3.6.1")
             .json(&json!({ "operation": "download", "objects": objects }));
-        assert_eq!(batch.send().await?.status(), status);
+        let answer = batch.send().await?.error_for_status()?.text().await?;
+        assert_eq!(answer.contains("lfs.access basic"), is_dropped, "{answer}");
     }
     Ok(())
 }
