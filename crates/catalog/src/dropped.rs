@@ -56,7 +56,13 @@ impl Catalog {
         };
         let moment = (of.id, dropped.version, purges.map(|it| it.version));
         let is_enough = |it: &Reached| files.iter().all(|file| it.files.contains(file));
-        let reached = self.reached_at(moment, &is_enough).await?;
+        let mut reached = self.reached_at(moment, &is_enough).await?;
+        if !is_enough(&reached) && !reached.short.is_empty() {
+            tessera_runtime::charge(reached.bytes()).await;
+            let Reached { files, short, .. } = Arc::make_mut(&mut reached);
+            files.extend(self.pointed_to_by_inline(of.id, std::mem::take(short)).await?);
+            self.memory.reached.insert(moment, reached.clone());
+        }
         Ok(files.iter().copied().filter(|file| !reached.files.contains(file)).collect())
     }
 

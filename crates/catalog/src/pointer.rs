@@ -12,7 +12,7 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record};
 use tessera_store::RepositoryId;
 
-use crate::{BlobId, Catalog, File, Result};
+use crate::{BlobId, Catalog, File, Head, Reached, RefName, Result};
 
 const READ_AT_ONCE: usize = 1000;
 const VERSIONS: [&str; 3] = [
@@ -112,6 +112,17 @@ impl Catalog {
             large.extend(texts.iter().filter_map(|text| Some(File::pointed_to_by(text)?.0)));
         }
         Ok(large)
+    }
+
+    /// The large files that only inline pointers in these heads' histories may name.
+    pub async fn pointed_to_from(
+        &self,
+        repository: RepositoryId,
+        heads: &[Head],
+    ) -> Result<BTreeSet<Sha256>> {
+        let refs = Vec::from_iter(heads.iter().map(|head| (RefName::main(), *head)));
+        let (reached, _) = self.reach(repository, &refs, Reached::default()).await?;
+        self.pointed_to_by_inline(repository, reached.short).await
     }
 
     /// The lengths of the unusual pointers among these files. If there is none, nothing is read.

@@ -16,6 +16,8 @@ use crate::{Catalog, Commit, CommitId, File, Head, RefName, Result, TreeId};
 pub struct Reached {
     /// The files of those commits.
     pub files: BTreeSet<Sha256>,
+    /// Those of them that may be pointers, and have not been read.
+    pub(crate) short: BTreeSet<Sha256>,
     commits: BTreeSet<CommitId>,
     nodes: BTreeSet<NodeId>,
 }
@@ -27,7 +29,10 @@ impl Reached {
 
     /// About how much memory it takes.
     pub(crate) fn bytes(&self) -> usize {
-        (self.files.len() + self.commits.len() + self.nodes.len()) * 3 * size_of::<Sha256>() / 2
+        (self.files.len() + self.short.len() + self.commits.len() + self.nodes.len())
+            * 3
+            * size_of::<Sha256>()
+            / 2
     }
 
     /// The keys of the commits, for [`Catalog::copy_history`].
@@ -45,7 +50,7 @@ impl Catalog {
         refs: &[(RefName, Head)],
         mut reached: Reached,
     ) -> Result<(Reached, Vec<Sha256>)> {
-        let Reached { files, commits, nodes } = &mut reached;
+        let Reached { files, short, commits, nodes } = &mut reached;
         let (mut trees, mut new) = (Vec::new(), Vec::new());
         if commits.is_empty() {
             for (id, (_, tree)) in self.reached_commits(repository, refs).await? {
@@ -65,8 +70,10 @@ impl Catalog {
             }
         }
         for tree in trees {
-            let add =
-                |_: &str, file: &File| new.extend(files.insert(file.sha256).then_some(file.sha256));
+            let add = |_: &str, file: &File| {
+                new.extend(files.insert(file.sha256).then_some(file.sha256));
+                short.extend(file.may_be_a_pointer().then_some(file.sha256));
+            };
             self.tree(repository, tree).visit_unseen(nodes, usize::MAX, add).await?;
         }
         Ok((reached, new))

@@ -76,8 +76,14 @@ impl Hub {
             roots.retain(|(_, root)| !root.inline);
             let hashes = Vec::from_iter(roots.iter().map(|it| it.0));
             let mut paths = catalog.paths_in(id, &heads, &hashes).await?;
-            let files = (roots.into_iter())
-                .filter_map(|(sha256, root)| Some((sha256, root.size, paths.remove(&sha256)?.1)));
+            let pointed_to = match paths.len() < hashes.len() {
+                true => catalog.pointed_to_from(id, &heads).await?,
+                false => Default::default(),
+            };
+            let files = roots.into_iter().filter_map(|(sha256, root)| {
+                let by_hash = || pointed_to.contains(&sha256).then(|| sha256.to_string());
+                Some((sha256, root.size, paths.remove(&sha256).map(|it| it.1).or_else(by_hash)?))
+            });
             Result::<_>::Ok(Page { items: files.collect(), next })
         };
         let page = self.fail_if_deleted(&repository, hold(read).await).await?;

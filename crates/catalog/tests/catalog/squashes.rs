@@ -35,3 +35,18 @@ async fn the_upgrade_hides_what_a_squash_that_left_no_marks_has_dropped() {
     world.other_node().finish_upgrade().await.unwrap();
     assert_eq!(dropped().await, (true, vec![secret.sha256]));
 }
+
+#[tokio::test]
+async fn a_squash_does_not_drop_the_file_that_an_inline_pointer_names() {
+    let world = World::new().await;
+    let (catalog, repository) = (&world.catalog, &world.repository);
+    let [weights, other] = [b"weights", b"another"].map(|it| tessera_chunking::Sha256::of(it));
+    let text = world.upload(&format!("\n{}", tessera_catalog::lfs_pointer(weights, 7))).await;
+    catalog.commit(repository, &proposal([put("pointer", text)])).await.unwrap();
+    catalog.squash(repository, ("main", CommitId::random()), "One", "ada").await.unwrap();
+    let now = catalog.lookup(&repository.name).await.unwrap().unwrap();
+    assert_eq!(catalog.dropped_among(&now, &[weights, other]).await.unwrap(), [other]);
+    // An export asks the same of its heads.
+    let head = world.at("main").await.unwrap().head;
+    assert_eq!(catalog.pointed_to_from(repository.id, &[head]).await.unwrap(), [weights].into());
+}
