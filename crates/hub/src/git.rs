@@ -189,6 +189,10 @@ impl Hub {
     ) -> Result<Vec<GitRefMove>> {
         let (objects, pack) = (self.git_objects(repository), pack.into_bytes()?);
         let push = hold(|| Push::check(objects, updates.clone(), pack.clone())).await?;
+        if !push.only_tidies() {
+            let nothing = std::future::ready(Ok::<_, Error>(()));
+            self.store.with_room_for_history(repository.id, Growth::Addition, nothing).await?;
+        }
         let sizes = push.inline_sizes();
         let mut room = hold(|| self.store.reserve(repository.id, &sizes)).await?;
         fault::gate("push-before-storing").await;

@@ -147,6 +147,11 @@ impl<'a> Push<'a> {
         Ok(push)
     }
 
+    /// Whether it does nothing but move refs, and remove or move files.
+    pub fn only_tidies(&self) -> bool {
+        self.files.is_empty() && (self.commits.is_empty() || self.changes > 0)
+    }
+
     /// The size and the hash of each inline file that it may store.
     pub fn inline_sizes(&self) -> Vec<(u64, Option<Sha256>)> {
         self.files

@@ -114,6 +114,9 @@ async fn commits_tags_and_trees_are_refused_once_they_have_used_up_their_allowan
         let token = scene.node.operator.create_token("ada").await?;
         let clone = lab_scenarios::GitClone::new(&scene.node, model.id(), &token, "").await?;
         clone.run("git rm -q secret && git commit -qm Remove && git push -q").await?;
+        clone
+            .run("echo more > more && git add more && git commit -qm Add && ! git push -q")
+            .await?;
         let squash = async || scene.ada.post(&model.api("super-squash/main"), &json!({})).await;
         squash().await?;
         assert_refused(squash().await, 403, EXCEEDED);
