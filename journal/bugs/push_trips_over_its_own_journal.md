@@ -9,3 +9,5 @@
 **Fix.** That folder is excluded, from the push too.
 
 **Test.** `a_push_leaves_out_its_own_notes`.
+
+**A second route.** The first fix resolved every link, and so missed a `.cache` in the folder that is a link to another volume. Each ancestor is now tried in turn.

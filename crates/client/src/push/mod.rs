@@ -195,9 +195,12 @@ impl Client {
     /// A pattern for the notes that a push writes, if they lie in the folder that it sends.
     fn own_journal_in(&self, folder: &Path) -> Option<Pattern> {
         let journal = self.settings().journal.as_ref()?;
-        let existing = journal.ancestors().find(|it| it.exists())?;
-        let journal = existing.canonicalize().ok()?.join(journal.strip_prefix(existing).ok()?);
-        let below = journal.strip_prefix(folder.canonicalize().ok()?).ok()?.to_str()?;
+        let folder = folder.canonicalize().ok()?;
+        // The way there may lead through links, both above the folder and in it.
+        let below = journal.ancestors().find_map(|above| {
+            let path = above.canonicalize().ok()?.join(journal.strip_prefix(above).ok()?);
+            Some(path.strip_prefix(&folder).ok()?.to_str()?.to_owned())
+        })?;
         format!("{}/", globset::escape(below.trim_end_matches('/'))).parse().ok()
     }
 

@@ -229,5 +229,10 @@ async fn a_push_leaves_out_its_own_notes() -> Result<()> {
     desk.write("model.bin", &noise(1, 2 * MIB))?;
     // This folder holds the user's cache.
     assert_eq!(desk.run("push .").await?.result["files"], 1);
+
+    let (desk, elsewhere) = (Desk::new().await?, tempfile::tempdir()?);
+    desk.write("model.bin", &noise(1, 2 * MIB))?;
+    std::os::unix::fs::symlink(elsewhere.path(), desk.path(".cache"))?;
+    assert_eq!(desk.run("push .").await?.result["files"], 1);
     Ok(())
 }
