@@ -86,13 +86,13 @@ impl Fixture {
         Node::options().data(self.data.clone()).legacy(&self.legacy.url)
     }
 
-    /// Serves the disks of [`SEVENTH_ON_DISKS`], for the store in `data`.
-    pub async fn serve_disks(data: Arc<TempDir>) -> Result<DiskServers> {
+    /// Serves the disks of such a `release` as [`SEVENTH_ON_DISKS`], for the store in `data`.
+    pub async fn serve_disks(release: &str, data: Arc<TempDir>) -> Result<DiskServers> {
         let mut disks = DiskServers::start(0).await?;
         disks.data = data;
         for number in 0..3 {
             let member = format!("disks/disk-{number}");
-            extract(SEVENTH_ON_DISKS, &disks.disk(number), &["--strip-components=2", &member])?;
+            extract(release, &disks.disk(number), &["--strip-components=2", &member])?;
             disks.servers.push(disks.launch(number, disks.data.path())?.start().await?);
         }
         Ok(disks)

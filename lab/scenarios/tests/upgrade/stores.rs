@@ -51,7 +51,7 @@ async fn claims_its_disks(release: &str, from_backup: bool) -> Result<()> {
         true => (Arc::new(tempfile::tempdir()?), vec!["restore", &backup]),
         false => (fixture.data.clone(), vec!["take-over"]),
     };
-    let disks = Fixture::serve_disks(data).await?;
+    let disks = Fixture::serve_disks(release, data).await?;
     for verb in [&claim[..], &["release"]] {
         let mut command = std::process::Command::new(binary("tessera")?);
         command.arg("backup").args(verb).args(["--objects=disks", "--data"]).arg(disks.data.path());
