@@ -320,8 +320,8 @@ async fn a_prune_leaves_an_old_file_that_is_uploaded_again_until_it_is_committed
 
 #[tokio::test]
 async fn a_prune_by_days_keeps_a_branch_whose_deletion_has_no_date() -> Result<()> {
-    // A commit whose arrival is unknown counts as arriving at the upgrade.
-    for (arrival, kept) in [(Arrival::Made, &[1][..]), (Arrival::Unknown, &[0, 1])] {
+    // Only an earlier release leaves a deletion undated, and its commits count as arriving at the upgrade.
+    for (is_earlier, kept) in [(false, &[1][..]), (true, &[0, 1])] {
         let mut site = Site::start().await?;
         let model = site.model("model").await?;
         model.create_branch("side", "main").await?;
@@ -336,16 +336,19 @@ async fn a_prune_by_days_keeps_a_branch_whose_deletion_has_no_date() -> Result<(
             let metadata = Metadata::open(Arc::new(engine), 16).await?.0;
             for (key, mut commit) in metadata.glance().table::<Commit>().await? {
                 commit.value.date.0 -= 40 * 24 * 3600 * 1000;
-                commit.value.arrival = arrival;
+                commit.value.arrival = if is_earlier { Arrival::Unknown } else { Arrival::Made };
                 metadata.put(&key, &commit.value).await?;
             }
             for (key, _) in metadata.glance().table::<Ref>().await? {
-                if key.suffix().ends_with(b"side") {
+                if is_earlier && key.suffix().ends_with(b"side") {
                     metadata.put(&key, &Ref(None)).await?;
                 }
             }
         }
         site.node.process.restart().await?;
+        if !is_earlier {
+            model.delete_branch("side").await?;
+        }
         site.node.operator.run(&["prune", "ada/model", "--keep-days", "30"]).await?;
         assert_eq!(served(&model, &pushed).await?, kept);
     }
