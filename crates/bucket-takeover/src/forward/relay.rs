@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::legacy::{Error, Result};
 
 /// A body of up to this length is sent all at once, and with its MD5.
-const SHORT_BYTES: u64 = 1 << 20;
+pub(super) const SHORT_BYTES: u64 = 1 << 20;
 const PIECES_AHEAD: usize = 16;
 
 type Request = Box<dyn FnOnce(BodyPieces) -> BoxFuture<'static, Result<String>> + Send>;
@@ -51,6 +51,11 @@ impl Relay {
         };
         *body = std::mem::replace(body, stream::empty().boxed()).and_then(feed).boxed();
         Self(state)
+    }
+
+    /// Whether the request is open. MinIO locks the key of a conditional one until it ends.
+    pub(super) async fn has_begun(&self) -> bool {
+        self.0.lock().await.sending.is_some()
     }
 
     /// Sends the rest, and returns the answer.

@@ -14,7 +14,7 @@ use tessera_runtime::{ErrorKind, fault};
 
 use super::completions::is_made_of;
 use super::conditions::{Intent, as_unsent};
-use super::relay::Relay;
+use super::relay::{Relay, SHORT_BYTES};
 use super::{Gateway, Notes};
 use crate::hidden::HiddenKeys;
 use crate::legacy::{Error as LegacyError, Legacy};
@@ -39,11 +39,15 @@ impl Forwarding {
     ) -> Self {
         let place = [layout.bucket.clone(), key.to_owned()];
         let relay = body.map(|body @ (size, _)| {
-            let (server, [bucket, key], write) =
-                (legacy.server.clone(), place.clone(), write.clone());
+            let (legacy, place, write) = (legacy.clone(), place.clone(), write.clone());
             let request = move |pieces| {
-                async move { server.write(&bucket, &key, &write, Some((size, pieces))).await }
-                    .boxed()
+                async move {
+                    if size > SHORT_BYTES {
+                        legacy.judge(&place, &write).await?;
+                    }
+                    legacy.server.write(&place[0], &place[1], &write, Some((size, pieces))).await
+                }
+                .boxed()
             };
             Relay::new(body, Box::new(request))
         });
@@ -52,8 +56,33 @@ impl Forwarding {
         Self { hidden, legacy, notes, layout, keys, place, write, relay }
     }
 
-    async fn send(&mut self) -> Result<String, LegacyError> {
-        let answer = match self.legacy.judge(&self.place, &self.write).await {
+    async fn has_begun(&self) -> bool {
+        match &self.relay {
+            Some(relay) => relay.has_begun().await,
+            None => false,
+        }
+    }
+
+    /// A PUT that has begun was judged before that, and a HEAD would now wait for its lock. The server
+    /// misses only that its key has gone since, which a listing shows unless the key `is_hidden`.
+    async fn judge(&mut self, is_hidden: bool) -> Result<(), LegacyError> {
+        if !self.has_begun().await {
+            return self.legacy.judge(&self.place, &self.write).await;
+        }
+        let [bucket, key] = &self.place;
+        if is_hidden
+            || !Intent::of(&self.write).is_conditional
+            || self.legacy.lists(bucket, key).await.map_err(as_unsent)?
+        {
+            return Ok(());
+        }
+        self.relay = None;
+        self.legacy.judge(&self.place, &self.write).await?;
+        Err(LegacyError::Unreachable("the key changed while its body was sent".into()))
+    }
+
+    async fn send(&mut self, is_hidden: bool) -> Result<String, LegacyError> {
+        let answer = match self.judge(is_hidden).await {
             Ok(()) => self.send_judged().await,
             Err(refusal) => Err(refusal),
         };
@@ -111,7 +140,7 @@ impl Forwarding {
 impl Forward for Forwarding {
     async fn finish(mut self: Box<Self>, also: Option<Transaction>) -> Result<Option<String>> {
         if let Write::Open { .. } | Write::Part { .. } | Write::Abort { .. } = self.write {
-            return match self.send().await {
+            return match self.send(false).await {
                 Ok(answer) => Ok(Some(answer)),
                 Err(_)
                     if hold(|| self.keys.custody()).await? >= tessera_keyspace::Custody::Frozen =>
@@ -130,7 +159,7 @@ impl Forward for Forwarding {
             return Ok(None);
         };
         fault::gate("bucket-write-noted").await;
-        let answer = self.send().await;
+        let answer = self.send(is_hidden).await;
         fault::gate("bucket-write-forwarded").await;
         let unknown = |why: String| Error::Upstream {
             kind: ErrorKind::OutcomeUnknown,

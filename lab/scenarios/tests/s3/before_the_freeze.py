@@ -32,6 +32,20 @@ def conditions_are_judged():
     assert keys_there() == []
 
 
+def long_conditional_puts_are_judged():
+    first, second = os.urandom(8 << 20), os.urandom(8 << 20)
+    stale = put("key", first, IfNoneMatch="*")["ETag"]
+    etag = put("key", second, IfMatch=stale)["ETag"]
+    for condition in ({"IfNoneMatch": "*"}, {"IfMatch": stale}):
+        with refused("PreconditionFailed"):
+            put("key", first, **condition)
+    assert get_there("key") == second
+    s3.delete_object(**at("key"))
+    with refused("NoSuchKey"):
+        put("key", first, IfMatch=etag)
+    assert keys_there() == []
+
+
 def no_write_comes_between_a_judgement_and_its_deletion():
     etag = put("key", b"first")["ETag"]
     waiting = Path(os.environ["GATES"], "bucket-write-waits")

@@ -432,6 +432,7 @@ python_tests! {
     keys_under_a_delete_marker_are_kept: missed_keys.keys_under_a_delete_marker_are_kept at 0,
     inner_folders_of_a_key_are_listed_with_one_repository: missed_keys.inner_folders_of_a_key_are_listed at 0,
     inner_folders_of_a_key_are_listed_at_depth_three: missed_keys.inner_folders_of_a_key_are_listed at 3,
+    long_conditional_puts_are_judged: before_the_freeze.long_conditional_puts_are_judged at 0,
     conditions_that_minio_ignores_are_judged: before_the_freeze.conditions_are_judged at 0,
     no_write_comes_between_a_judgement_and_its_deletion:
         before_the_freeze.no_write_comes_between_a_judgement_and_its_deletion at 0,
