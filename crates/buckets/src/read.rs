@@ -172,7 +172,11 @@ impl Bucket {
     async fn list(&self, selection: Selection<'_>, limit: usize) -> Result<Vec<Listed>> {
         let entries = self.list_once(selection, limit).await?;
         match self.upstream() {
-            Ok(upstream) if upstream.fetch_hidden_under(&self.layout, selection.prefix).await? => {
+            Ok(upstream)
+                if upstream
+                    .fetch_hidden_under(&self.layout, selection.prefix, &entries)
+                    .await? =>
+            {
                 self.list_once(selection, limit).await
             }
             _ => Ok(entries),

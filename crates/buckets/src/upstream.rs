@@ -34,9 +34,14 @@ pub trait Upstream: Send + Sync {
     /// Imports a key that the switch has missed since no listing shows it. `false` if it is no such key.
     async fn fetch_hidden(&self, layout: &Layout, key: &str) -> Result<bool>;
 
-    /// Keeps the keys that only a listing of this prefix shows there, which has just been made. Returns
+    /// Keeps the keys that only a listing of this prefix shows there, which has just `shown` a page. Returns
     /// whether that must be made again, since the switch had missed them.
-    async fn fetch_hidden_under(&self, layout: &Layout, prefix: &str) -> Result<bool>;
+    async fn fetch_hidden_under(
+        &self,
+        layout: &Layout,
+        prefix: &str,
+        shown: &[Listed],
+    ) -> Result<bool>;
 
     /// The tags of an object that was found there, as the header [`TAGGING`] spells them. `None` if it
     /// has none, or the operator has given them up.

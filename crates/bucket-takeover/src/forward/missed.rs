@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessera_buckets::{Error, Layout, Result, Stage, hold};
-use tessera_keyspace::{Custody, Held, Selection};
+use tessera_keyspace::{Change, Custody, Held, Listed, Selection};
 use tokio::time::timeout;
 
 use super::Gateway;
@@ -18,9 +18,13 @@ use crate::{Obstacle, Reason};
 /// For a server that `verify` has released, and that may be off.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// How long a listing waits for the keys in the folders that it shows to be kept.
+const LONGEST_WALK: Duration = Duration::from_secs(5);
+
 /// What has been done for all the hidden keys under a prefix. A gateway keeps any that it writes later.
 #[derive(Clone, Copy)]
 pub(crate) enum Met {
+    BeingTraced,
     Traced,
     Imported,
 }
@@ -61,6 +65,7 @@ impl Gateway {
         &self,
         layout: &Layout,
         prefix: &str,
+        shown: &[Listed],
     ) -> Result<bool> {
         let folder = &prefix[..prefix.rfind('/').unwrap_or(0)];
         if !self.may_be_hidden(layout, folder).await? {
@@ -75,12 +80,14 @@ impl Gateway {
         if self.is_doubtful(layout, prefix).await? || self.is_gone(layout, prefix).await? {
             return Ok(false);
         }
-        let kept = Vec::from_iter(self.hidden.keep_listed(layout, prefix).await?);
-        // The listing has then come from the legacy bucket, and the import will find the traces.
-        if layout.stage().await? < Stage::Switching {
-            self.met_prefixes.insert(id, Met::Traced);
-            return Ok(false);
+        if is_early {
+            self.keep_shown(layout, prefix, shown).await?;
+            // The listing has then come from the legacy bucket, and the import will find the traces.
+            if layout.stage().await? < Stage::Switching {
+                return Ok(false);
+            }
         }
+        let kept = Vec::from_iter(self.hidden.keep_listed(layout, prefix).await?);
         let runs = Vec::from_iter(kept.chunk_by(|a, b| layout.prefix_of(a) == layout.prefix_of(b)));
         let mut is_whole = true;
         for keys in runs {
@@ -96,6 +103,31 @@ impl Gateway {
             self.met_prefixes.insert(id, Met::Imported);
         }
         Ok(!kept.is_empty())
+    }
+
+    /// Keeps the keys of one page. If it shows folders, a walk that may outlast the request keeps theirs.
+    async fn keep_shown(&self, layout: &Layout, prefix: &str, shown: &[Listed]) -> Result<()> {
+        let keys = Vec::from_iter(shown.iter().filter(|it| it.item.is_some()).map(|it| &*it.name));
+        for some in keys.chunks(Change::AT_ONCE) {
+            self.hidden.keep_unless_recorded(layout, some).await?;
+        }
+        let id = id_of(layout, prefix);
+        if keys.len() == shown.len() || self.met_prefixes.get(&id).is_some() {
+            return Ok(());
+        }
+        self.met_prefixes.insert(id, Met::BeingTraced);
+        let (hidden, met) = (self.hidden.clone(), self.met_prefixes.clone());
+        let (layout, prefix) = (layout.clone(), prefix.to_owned());
+        let walk = tokio::spawn(async move {
+            let kept = hidden.keep_listed(&layout, &prefix).await;
+            if kept.is_ok() {
+                met.insert(id, Met::Traced);
+            } else {
+                met.remove(&id);
+            }
+            kept.map(drop)
+        });
+        timeout(LONGEST_WALK, walk).await.map_or(Ok(()), |it| it.expect("a walk does not panic"))
     }
 
     /// Whether a read of a key without a record would ask the legacy bucket for it.

@@ -75,8 +75,13 @@ impl Upstream for Gateway {
         Effects::ignoring(Box::pin(self.fetch_if_hidden(layout, key))).await
     }
 
-    async fn fetch_hidden_under(&self, layout: &Layout, prefix: &str) -> Result<bool> {
-        Effects::ignoring(Box::pin(self.fetch_if_hidden_under(layout, prefix))).await
+    async fn fetch_hidden_under(
+        &self,
+        layout: &Layout,
+        prefix: &str,
+        shown: &[Listed],
+    ) -> Result<bool> {
+        Effects::ignoring(Box::pin(self.fetch_if_hidden_under(layout, prefix, shown))).await
     }
 
     async fn tags(&self, layout: &Layout, key: &str) -> Result<Option<String>> {

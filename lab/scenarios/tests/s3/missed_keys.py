@@ -386,3 +386,10 @@ def inner_folders_of_a_key_are_listed():
     assert under("run/after/") == ["run/after/in/b"]
     finish()
     assert len(keys()) == 6
+
+
+def a_page_of_a_hidden_folder_is_listed():
+    names = [f"run/step/{n:02}" for n in range(40)]
+    fill(names)
+    fill(["run"])
+    assert under("run/step/", MaxKeys=3) == names[:3]

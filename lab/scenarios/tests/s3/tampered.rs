@@ -171,6 +171,18 @@ async fn a_forwarded_write_is_counted_whatever_its_etag() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_page_of_a_hidden_folder_needs_no_walk_of_it() -> Result<()> {
+    let rule = |request: &str| match request.contains("max-keys=1000")
+        && request.contains("prefix=run%2Fstep%2F")
+    {
+        true => Treatment::Refused(403, "AccessDenied"),
+        false => Treatment::Passed,
+    };
+    let (_minio, site) = start_empty(Arc::new(rule), "weights:0").await?;
+    site.call("missed_keys", "a_page_of_a_hidden_folder_is_listed").await
+}
+
+#[tokio::test]
 async fn a_conditional_completion_whose_answer_was_lost_can_be_repeated() -> Result<()> {
     let is_first = AtomicBool::new(true);
     let rule = move |request: &str| match request.starts_with("POST /weights/d/won?uploadId")
