@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_accounts::{EncryptedText, TokenId};
+use tessera_accounts::{EncryptedText, Token, TokenId};
 use tessera_metadata::{Key, Record};
 use tokio::time::Instant;
 
@@ -16,6 +16,7 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 const LONGEST_ID_BYTES: usize = 128;
 
 /// It is stored under its id. Its rights, and its end, are those of its token.
+/// An empty secret says that it was revoked only because its server no longer knew it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LegacyKey {
     token: TokenId,
@@ -34,13 +35,59 @@ impl Buckets {
 
     /// Makes a key that another server issued a key of `user`.
     pub async fn adopt_key(&self, user: &str, access_key_id: &str, secret: &str) -> Result<()> {
-        let token = self.0.accounts.adopt_access_key(user, access_key_id).await?;
-        let record = LegacyKey { token, secret: self.0.hub.signer().seal_text(secret) };
+        let mut token = self.0.accounts.adopt_access_key(user, access_key_id).await?;
         let (metadata, place) = (self.0.store.metadata(), self.place_of_key(access_key_id));
-        if metadata.get(&place).await?.is_none_or(|stored| stored.value != record) {
+        let stored = metadata.get(&place).await?.map(|it| it.value);
+        if let Some(stored) = &stored {
+            if self.is_retired(stored) {
+                return Ok(());
+            }
+            // A key that has come back has another token than its first.
+            if stored.token != token
+                && self.0.accounts.token(stored.token).await?.is_some_and(|it| it.user == user)
+            {
+                token = stored.token;
+            }
+        }
+        let record = LegacyKey { token, secret: self.0.hub.signer().seal_text(secret) };
+        if stored.as_ref() != Some(&record) {
             metadata.put(&place, &record).await?;
         }
         Ok(())
+    }
+
+    /// Records that a key's `token` has been revoked only because its server no longer knew it.
+    pub async fn retire_key(&self, access_key_id: &str, token: TokenId) -> Result<()> {
+        let (metadata, place) = (self.0.store.metadata(), self.place_of_key(access_key_id));
+        if metadata.get(&place).await?.is_some_and(|it| it.value.token == token) {
+            let secret = self.0.hub.signer().seal_text("");
+            metadata.put(&place, &LegacyKey { token, secret }).await?;
+        }
+        Ok(())
+    }
+
+    /// The revoked token of a key that has been retired.
+    pub async fn retired_key(&self, access_key_id: &str) -> Result<Option<Token>> {
+        match self.0.store.metadata().get(&self.place_of_key(access_key_id)).await? {
+            Some(it) if self.is_retired(&it.value) => {
+                Ok(self.0.accounts.token(it.value.token).await?)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Gives a retired key a new token, with the rights of its `old` one.
+    pub async fn revive_key(&self, old: &Token, access_key_id: &str, secret: &str) -> Result<()> {
+        let name = format!("{access_key_id}/{}", old.hash);
+        let token = self.0.accounts.adopt_access_key(&old.user, &name).await?;
+        self.0.accounts.limit_access_key_again(token, &old.scope).await?;
+        let record = LegacyKey { token, secret: self.0.hub.signer().seal_text(secret) };
+        self.0.store.metadata().put(&self.place_of_key(access_key_id), &record).await?;
+        Ok(())
+    }
+
+    fn is_retired(&self, key: &LegacyKey) -> bool {
+        self.0.hub.signer().unseal_text(&key.secret).is_some_and(|it| it.is_empty())
     }
 
     /// The id, the token and the secret of each such key.
@@ -65,7 +112,8 @@ impl Buckets {
                 found.value
             }
         };
-        Ok(self.0.hub.signer().unseal_text(&record.secret).map(|secret| (record.token, secret)))
+        let secret = self.0.hub.signer().unseal_text(&record.secret).filter(|it| !it.is_empty());
+        Ok(secret.map(|secret| (record.token, secret)))
     }
 
     fn place_of_key(&self, id: &str) -> Key<LegacyKey> {

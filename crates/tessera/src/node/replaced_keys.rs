@@ -42,6 +42,15 @@ impl ReplacedKeys {
 
     /// Returns whether that is so.
     async fn look(&self) -> Result<bool> {
+        let Credentials { access_key_id, secret_access_key, .. } = &self.present;
+        if let Some(old) = self.buckets.retired_key(access_key_id).await? {
+            // The operator has gone back to it, unless only this node's settings are out of date.
+            self.server.list(&self.given[0].name, Default::default(), None, 1).await?;
+            self.buckets.revive_key(&old, access_key_id, secret_access_key).await?;
+            tracing::warn!(
+                "the legacy server takes the key {access_key_id} again, so it works here too"
+            );
+        }
         let mut earlier = Vec::new();
         for (id, token, secret) in self.buckets.adopted_keys().await? {
             if id != self.present.access_key_id
@@ -78,6 +87,7 @@ impl ReplacedKeys {
             // The log comes first, so that a restore keeps the key ended.
             RevocationLog(self.store.objects()).add(&token).await?;
             self.accounts.revoke(token.id()).await?;
+            self.buckets.retire_key(&id, token.id()).await?;
             tracing::warn!(
                 "the legacy server no longer takes the key {id}, so it is revoked here too"
             );

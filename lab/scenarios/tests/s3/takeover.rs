@@ -122,6 +122,36 @@ async fn a_legacy_key_that_has_been_replaced_ends() -> Result<()> {
     Site { key: key.map(String::from), ..second }.call("site_under_test", "keys").await
 }
 
+#[tokio::test]
+async fn a_change_of_the_legacy_key_can_be_rolled_back() -> Result<()> {
+    let (mut minio, mut site) = in_front_of_minio(0).await?;
+    site.call("steps", "write_three_keys").await?;
+    minio.process.kill();
+    let keys =
+        [(["second-key", "second-secret"].map(String::from), false), (site.key.clone(), true)];
+    let mut nodes = Vec::new();
+    for ([id, secret], is_first) in keys {
+        let log = site.home.path().join(format!("log-{is_first}"));
+        let launch = Minio::launch(minio.address, site.home.path(), log)?;
+        let launch = launch.env("MINIO_ROOT_USER", &id).env("MINIO_ROOT_PASSWORD", &secret);
+        let mut server = launch.arg(minio.data()).start().await?;
+        let options = Node::options().beside(&site.node).legacy_s3(&minio.url, "weights:0");
+        let options = options.env("TESSERA_LEGACY_ACCESS_KEY_ID", &id);
+        let next = Site::with(options.env("TESSERA_LEGACY_SECRET_ACCESS_KEY", &secret)).await?;
+        site.endpoint = next.endpoint.clone();
+        let is_settled = async || {
+            Ok(match site.call("site_under_test", "keys").await {
+                Ok(()) => is_first,
+                Err(error) => !is_first && error.to_string().contains("InvalidAccessKeyId"),
+            })
+        };
+        lab_scenarios::eventually("the first key follows the server", is_settled).await?;
+        server.kill();
+        nodes.push(next);
+    }
+    Ok(())
+}
+
 /// What release 0.4 stores of a legacy bucket.
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Attached(Vec<String>, Vec<(String, String)>, bool, bool);
