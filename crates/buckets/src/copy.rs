@@ -179,7 +179,10 @@ impl Bucket {
             their_copy = Some(copy);
         }
         let mut headers = object.headers.clone();
-        if keeps_tags && let Some(tags) = from.tags(source, &found).await? {
+        if keeps_tags
+            && let Some(tags) = from.tags(source, &found).await?
+            && (target.custody < Custody::Frozen || !from.waives_tags(source).await?)
+        {
             headers.insert(TAGGING.into(), tags);
         }
         let pieces = from.bytes_of(source, &found, 0..object.size).await?.err_into().boxed();

@@ -486,7 +486,7 @@ impl Completing<Hashed> {
                 return Ok(etag);
             }
             let was_completed = match upload.was_completed_there(&object.etag).await {
-                Ok(false) if has_tags => Err(Error::Tags),
+                Ok(false) if has_tags && !bucket.waives_tags(key).await? => Err(Error::Tags),
                 was_completed => was_completed,
             };
             match was_completed {

@@ -169,6 +169,14 @@ impl Bucket {
         }
     }
 
+    /// Whether the operator has given up the tags of this key's repository.
+    pub(crate) async fn waives_tags(&self, key: &str) -> Result<bool> {
+        match self.upstream() {
+            Ok(upstream) => hold(|| upstream.waives_tags(&self.layout, key)).await,
+            Err(_) => Ok(false),
+        }
+    }
+
     async fn list(&self, selection: Selection<'_>, limit: usize) -> Result<Vec<Listed>> {
         let entries = self.list_once(selection, limit).await?;
         match self.upstream() {

@@ -47,6 +47,9 @@ pub trait Upstream: Send + Sync {
     /// has none, or the operator has given them up.
     async fn tags(&self, layout: &Layout, key: &str) -> Result<Option<String>>;
 
+    /// Whether the operator has given up the tags of this key's repository.
+    async fn waives_tags(&self, layout: &Layout, key: &str) -> Result<bool>;
+
     /// Bytes of an object that was found there. It is `Contended` if the key has changed since.
     async fn read(
         &self,

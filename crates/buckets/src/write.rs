@@ -117,7 +117,7 @@ impl Bucket {
                 return Ok(Object { etag, ..object });
             }
         }
-        if has_tags {
+        if has_tags && !self.waives_tags(key).await? {
             keys.roots().abandon(file).await;
             return Err(Error::Tags);
         }

@@ -84,13 +84,15 @@ impl Upstream for Gateway {
         Effects::ignoring(Box::pin(self.fetch_if_hidden_under(layout, prefix, shown))).await
     }
 
-    async fn tags(&self, layout: &Layout, key: &str) -> Result<Option<String>> {
+    async fn waives_tags(&self, layout: &Layout, key: &str) -> Result<bool> {
         let repository = layout.name_of(layout.prefix_of(key)).to_string();
         let judged = self.waivers.apply(&repository, vec![Obstacle::new(Reason::Tags, "")]).await;
+        Ok(judged.map_err(crate::Error::from)?.standing.is_empty())
+    }
+
+    async fn tags(&self, layout: &Layout, key: &str) -> Result<Option<String>> {
         // While there is a way back, a waiver has given nothing up yet.
-        if judged.map_err(crate::Error::from)?.standing.is_empty()
-            && layout.stage().await? >= Stage::Switching
-        {
+        if self.waives_tags(layout, key).await? && layout.stage().await? >= Stage::Switching {
             return Ok(None);
         }
         let tags = self.legacy.server.tags(&layout.bucket, key).await;

@@ -102,6 +102,16 @@ def copies_keep_their_tags():
     assert "x-amz-tagging" not in signed("HEAD", "/parts")[1]
 
 
+def waived_tags_refuse_no_completion():
+    put_there("source", b"bytes", Tagging=urlencode(TAGS))
+    tessera("migrate", "waive", ROOT, "tags")
+    late = upload_of("late", b"bytes", Tagging=urlencode(TAGS))
+    with stopped_at("bucket-frozen"):
+        until_frozen(ROOT)
+        s3.complete_multipart_upload(**late)
+    assert get("late") == b"bytes" and "x-amz-tagging" not in signed("HEAD", "/late")[1]
+
+
 def a_batch_goes_on_past_a_refused_key():
     names = [f"tmp/{n:02}" for n in range(40)]
     list(threads.map(put_there, names))

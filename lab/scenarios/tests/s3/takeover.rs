@@ -467,6 +467,7 @@ python_tests! {
     no_write_comes_between_a_judgement_and_its_deletion:
         before_the_freeze.no_write_comes_between_a_judgement_and_its_deletion at 0,
     copies_keep_their_tags_or_are_refused: before_the_freeze.copies_keep_their_tags at 0,
+    waived_tags_refuse_no_completion: before_the_freeze.waived_tags_refuse_no_completion at 0,
     a_batch_goes_on_past_a_refused_key: before_the_freeze.a_batch_goes_on_past_a_refused_key at 0,
     a_condition_finds_a_hidden_key: missed_keys.conditions_find_hidden_keys at 2,
     verify_names_the_tags_of_a_hidden_key: missed_keys.verify_names_the_tags_of_a_hidden_key at 0,
