@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tessera_buckets::{BodyPieces, Error, Forward, Layout, Portion, Result, Write, hold};
-use tessera_keyspace::Keyspace;
+use tessera_keyspace::{Condition, Custody, Keyspace};
 use tessera_metadata::{Effect, Effects, Transaction};
 use tessera_runtime::{ErrorKind, fault};
 
@@ -142,11 +142,7 @@ impl Forward for Forwarding {
         if let Write::Open { .. } | Write::Part { .. } | Write::Abort { .. } = self.write {
             return match self.send(false).await {
                 Ok(answer) => Ok(Some(answer)),
-                Err(_)
-                    if hold(|| self.keys.custody()).await? >= tessera_keyspace::Custody::Frozen =>
-                {
-                    Ok(None)
-                }
+                Err(_) if hold(|| self.keys.custody()).await? >= Custody::Frozen => Ok(None),
                 Err(error) => Err(self.refusal(error)),
             };
         }
@@ -155,6 +151,15 @@ impl Forward for Forwarding {
         // A trace is a key's record, but no client can see it.
         let is_hidden =
             made.is_some() && Effects::ignoring(Box::pin(hidden.before_write(layout, key))).await?;
+        // Clients that poll for a lock take no note, which would hold back the deletion that releases it.
+        if matches!(write, Write::Put { condition: Condition::Absent, .. })
+            && !self.has_begun().await
+            && let Err(error @ LegacyError::Refused { status: 412, .. }) =
+                self.legacy.judge(&self.place, write).await
+            && hold(|| keys.custody()).await? < Custody::Frozen
+        {
+            return Err(self.refusal(error));
+        }
         let Some(note) = notes.take_in_turn(keys, key, write).await? else {
             return Ok(None);
         };

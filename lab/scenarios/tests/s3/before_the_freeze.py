@@ -60,6 +60,15 @@ def no_write_comes_between_a_judgement_and_its_deletion():
     assert get("key") == b"second"
 
 
+def a_poll_for_a_lock_takes_no_turn():
+    etag = put("lock", b"holder")["ETag"]
+    with held("bucket-write-judged", lambda: s3.delete_object(**at("lock"), IfMatch=etag)) as release:
+        with refused("PreconditionFailed"):
+            put("lock", b"waiter", IfNoneMatch="*")
+    release.result()
+    put("lock", b"waiter", IfNoneMatch="*")
+
+
 def a_conditional_completion_is_repeated():
     upload = upload_of("d/won", b"mine")
     with refused("ServiceUnavailable"):
