@@ -6,7 +6,7 @@
 
 **Cause.** A sample took a 403 to an upload for the token's limit, without asking whether the operator was refused too.
 
-**Fix.** It asks, as a trial does. A repository that refuses both shows nothing.
+**Fix.** It asks, as a trial does. A repository that refuses both counts only [where no other answers](archived_repositories_make_a_reader_a_writer.md).
 
 **Test.** `a_repository_that_takes_nobodys_uploads_limits_no_token`.
 

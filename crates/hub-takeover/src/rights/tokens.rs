@@ -207,7 +207,13 @@ impl TokenRights {
             Result::<_>::Ok((owner.as_str(), probe))
         });
         let probes = try_join_all(probes).await?;
-        let roles = probes.iter().map(|(owner, probe)| (*owner, probe.role)).collect();
+        let mut roles = BTreeMap::from_iter(probes.iter().map(|(owner, it)| (*owner, it.role)));
+        // A token that writes elsewhere is not limited by its user's having only archived repositories.
+        if probes[0].1.tried.is_empty()
+            && roles.values().any(|it| *it == Some(Role::Everywhere(Access::Write)))
+        {
+            roles.insert(user.as_str(), None);
+        }
         let mut vouched = judge(&identity, &roles);
         heed(Some(&vouched));
         vouched.was_tried = true;

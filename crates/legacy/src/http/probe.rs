@@ -21,6 +21,22 @@ async fn always<F: Future<Output = Result<bool>>>(question: impl Fn() -> F) -> R
     Ok(try_join_all((0..TRIES).map(|_| question())).await?.into_iter().all(|yes| yes))
 }
 
+/// What trying a token on one repository shows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Shown {
+    Role(Role),
+    /// It may read, and the repository takes nobody's uploads.
+    Archived,
+    /// As when the repository has been deleted.
+    Nothing,
+}
+
+impl Shown {
+    fn role(self) -> Option<Role> {
+        if let Self::Role(role) = self { Some(role) } else { None }
+    }
+}
+
 #[tessera_runtime::boxed]
 impl HttpHub {
     /// Two repositories are enough to expose a token that is for only one. A private repository
@@ -39,9 +55,9 @@ impl HttpHub {
         let tries = async {
             let roles = join_all(names.iter().map(|name| self.role_in(user, name))).await;
             // A repository in which the hub fails is passed over, unless the question is about it.
-            let has_answer = roles.iter().any(|role| matches!(role, Ok(Some(_))));
+            let has_answer = roles.iter().any(|role| matches!(role, Ok(Shown::Role(_))));
             let roles = names.iter().zip(roles).map(|(name, role)| match role {
-                Err(_) if has_answer && Some(*name) != also => Ok(None),
+                Err(_) if has_answer && Some(*name) != also => Ok(Shown::Nothing),
                 role => role,
             });
             roles.collect::<Result<Vec<_>>>()
@@ -56,24 +72,28 @@ impl HttpHub {
         };
         let (roles, hidden_from_operator) = futures::try_join!(tries, hidden)?;
         let combine = |one, other| if one == other { one } else { Role::Limited };
-        let role = roles.iter().flatten().copied().reduce(combine);
+        // Where only archived repositories answer, nothing shows a right to write.
+        let at_least = roles.contains(&Shown::Archived).then_some(Role::Everywhere(Access::Read));
+        let role = roles.iter().filter_map(|it| it.role()).reduce(combine).or(at_least);
         let access = |role| if let Role::Everywhere(access) = role { Some(access) } else { None };
         let tried = names.into_iter().zip(roles);
-        let tried = tried.filter_map(|(name, role)| Some((name.clone(), access(role?)))).collect();
+        let tried =
+            tried.filter_map(|(name, role)| Some((name.clone(), access(role.role()?)))).collect();
         Ok(Probe { role, tried, hidden_from_operator, listed: [shown, all].concat() })
     }
 
-    /// `None` if the answers show nothing about the token, as when the repository has been deleted.
-    async fn role_in(&self, user: &Credential, name: &RepositoryName) -> Result<Option<Role>> {
+    async fn role_in(&self, user: &Credential, name: &RepositoryName) -> Result<Shown> {
         let Some(to_write) = self.refusal(user, name, Access::Write).await? else {
-            return Ok(Some(Role::Everywhere(Access::Write)));
+            return Ok(Shown::Role(Role::Everywhere(Access::Write)));
         };
-        Ok(match self.refusal(user, name, Access::Read).await? {
+        let role = match self.refusal(user, name, Access::Read).await? {
             None => {
                 // A hub may answer 401 or 404 to a token that only reads, but so may one that is failing.
                 let only_reads = match to_write.status {
-                    // An archived repository takes nobody's uploads.
-                    403 => self.ask_leave(&Credential::Operator, name, Access::Write).await?,
+                    403 if self.ask_leave(&Credential::Operator, name, Access::Write).await? => {
+                        true
+                    }
+                    403 => return Ok(Shown::Archived),
                     _ => self.keeps_out(user, name, Access::Write).await?,
                 };
                 only_reads.then_some(Role::Everywhere(Access::Read))
@@ -83,7 +103,8 @@ impl HttpHub {
                     && self.keeps_out(user, name, Access::Read).await?;
                 is_limited.then_some(Role::Limited)
             }
-        })
+        };
+        Ok(role.map_or(Shown::Nothing, Shown::Role))
     }
 
     /// Whether the hub keeps refusing the user what it allows the operator. An id is never reused, so a

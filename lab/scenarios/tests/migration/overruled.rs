@@ -275,3 +275,26 @@ async fn a_detach_names_the_repositories_in_which_no_token_has_been_tried() -> R
     eventually("it serves", async || Ok(ensure_readable(&world.model("ada/last")).await.is_ok()))
         .await
 }
+
+#[tokio::test]
+async fn archived_repositories_make_no_reader_a_writer() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--reading-members=cat:lab"];
+    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    // The start needs a repository to which the operator may write.
+    secret(&world, "ada/live").await?;
+    secret(&world, "lab/old").await?;
+    let archive = |answer: &mut serde_json::Value| {
+        if answer["objects"][0]["actions"]["upload"].is_object() {
+            answer["objects"][0]["actions"].take();
+            answer["objects"][0]["error"] = json!({ "code": 403, "message": "It is archived" });
+        }
+    };
+    let is_its_batch = |_: &Method, path: &str| path.starts_with("/lab/old.git/");
+    let archived = liar.tell(Lie::edit(is_its_batch, archive));
+    show(&world, CAT).await?;
+    world.migrate(&["waive", "models/lab/old", "closed"]).await?;
+    world.switch_all().await?;
+    ensure!(archived.times() > 0);
+    ensure!(is_refused(through(&world, CAT, "lab/new").create(true).await), "Cat may create");
+    Ok(())
+}
