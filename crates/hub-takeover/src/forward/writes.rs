@@ -58,6 +58,9 @@ impl Forwarding {
         } {
             let sent = migration.rule.send(attempt, &credential, write, condition).await;
             if let Some(outcome) = sent.map_err(told)? {
+                if matches!((write, &outcome), (Write::Commit(_), Forwarded::Done(_))) {
+                    migration.rights.note_write(caller, to).await;
+                }
                 return Ok(outcome);
             }
         }

@@ -122,10 +122,12 @@ impl TokenRights {
             // It was taken to only read, for want of a repository of its user's own to try it on.
             self.ask_about(secret, Some(&repository.name)).await?;
         }
-        if is_beyond_its_role
-            || repository.private && !caller.may_at_most(Access::Read, &name, Origin::Legacy)
-        {
-            match self.exceptions.note_guest(&repository.name, caller.token_id(), access).await {
+        if repository.private && !caller.may_at_most(Access::Read, &name, Origin::Legacy) {
+            match self
+                .exceptions
+                .note_guest(&repository.name, caller.token_id(), Access::Read)
+                .await
+            {
                 // Reads go on while the metadata is full. A later one makes the note.
                 Err(error) if error.kind() == ErrorKind::Full => return Ok(Permit::Granted),
                 noted => noted?,
@@ -133,6 +135,18 @@ impl TokenRights {
         }
         self.permits.grant(question, began);
         Ok(Permit::Granted)
+    }
+
+    /// Notes a legacy token whose write the hub has made although its role does not allow it. Leave to upload
+    /// shows less, since a hub with pull requests may give that to anybody.
+    pub(crate) async fn note_write(&self, caller: &Caller, to: &Repository) {
+        let token = caller.token_id();
+        if caller.token().is_some_and(|it| it.adoption.is_some())
+            && !caller.may_at_most(Access::Write, &to.name.to_string(), origin_of(to))
+            && let Err(error) = self.exceptions.note_guest(&to.name, token, Access::Write).await
+        {
+            tracing::warn!(%error, %token, "cannot note a writer by a grant");
+        }
     }
 
     pub(crate) fn is_granted(&self, question: Question) -> bool {

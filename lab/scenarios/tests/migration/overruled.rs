@@ -298,3 +298,20 @@ async fn archived_repositories_make_no_reader_a_writer() -> Result<()> {
     ensure!(is_refused(through(&world, CAT, "lab/new").create(true).await), "Cat may create");
     Ok(())
 }
+
+#[tokio::test]
+async fn leave_to_upload_without_a_commit_blocks_no_switch() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab"];
+    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "lab/theirs").await?;
+    let _reader = liar.tell(Lie::edit(is_whoami, |it| {
+        if it["name"] == "cat" {
+            it["orgs"][0]["roleInOrg"] = "read".into();
+        }
+    }));
+    let model = through(&world, CAT, "lab/theirs");
+    let asking = model.client().request(Method::POST, &model.api("preupload/main"));
+    asking.json(&json!({ "files": [] })).send().await?.error_for_status()?;
+    world.switch_all().await?;
+    Ok(())
+}
