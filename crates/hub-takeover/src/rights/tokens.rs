@@ -206,7 +206,12 @@ impl TokenRights {
             }
             Result::<_>::Ok((owner.as_str(), probe))
         });
-        let probes = try_join_all(probes).await?;
+        let mut probes = try_join_all(probes).await?;
+        // A released hub may be closed to its users, and will be off before it could relent.
+        if self.refusals.has_shut_out(id, &probes[0].1).await? && self.orders.is_verified().await? {
+            tracing::warn!(token = %id, "the released hub refuses a token in its user's own repositories");
+            probes.iter_mut().for_each(|(_, probe)| *probe = Probe::default());
+        }
         let mut roles = BTreeMap::from_iter(probes.iter().map(|(owner, it)| (*owner, it.role)));
         // A token that writes elsewhere is not limited by its user's having only archived repositories.
         if probes[0].1.tried.is_empty()

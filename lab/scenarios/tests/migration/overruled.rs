@@ -315,3 +315,20 @@ async fn leave_to_upload_without_a_commit_blocks_no_switch() -> Result<()> {
     world.switch_all().await?;
     Ok(())
 }
+
+#[tokio::test]
+async fn a_released_hub_that_is_closed_to_a_user_takes_no_rights() -> Result<()> {
+    let setup = Setup { legacy: &["--user=ada:hf_second"], nodes: TWO_SECONDS, bug: None };
+    let (world, liar) = World::with_liar(setup).await?;
+    secret(&world, "ada/one").await?;
+    show(&world, "hf_second").await?;
+    world.switch_all().await?;
+    world.migrate(&["verify"]).await?;
+    let _closed =
+        liar.tell(Lie::demoted("hf_second", BOB).only(|method, path| !is_whoami(method, path)));
+    for round in ["one", "two", "three"] {
+        renew_after_a_lifetime(&world, "hf_second").await?;
+        write_note(&through(&world, "hf_second", "ada/one"), round).await?;
+    }
+    Ok(())
+}
