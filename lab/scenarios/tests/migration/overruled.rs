@@ -332,3 +332,24 @@ async fn a_released_hub_that_is_closed_to_a_user_takes_no_rights() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_listing_reads_a_users_own_list_once() -> Result<()> {
+    let setup = Setup { legacy: &["--page-size=2", "--user=cat:hf_cat"], ..Setup::default() };
+    let asked = std::sync::Arc::new(std::sync::atomic::AtomicUsize::new(0));
+    let (counter, order) = (asked.clone(), std::sync::atomic::Ordering::Relaxed);
+    let answer = move |asked: Asked| {
+        let is_cats =
+            asked.head.headers.get("authorization").is_some_and(|it| it == "Bearer hf_cat");
+        counter.fetch_add(usize::from(is_cats && asked.path() == "/api/models"), order);
+        async move { asked.forward().await }
+    };
+    let (world, _front) = World::with_front(setup, answer).await?;
+    for number in 0..30 {
+        world.direct(&format!("ada/m{number:02}")).create(number >= 10).await?;
+    }
+    show(&world, CAT).await?;
+    ensure!(Client::new(&world.gateway.url).token(CAT).list("/api/models").await?.len() == 10);
+    ensure!(asked.load(order) < 25, "{} requests for five pages", asked.load(order));
+    Ok(())
+}
