@@ -77,6 +77,32 @@ impl FromRequestParts<Shared> for Asking {
     }
 }
 
+/// The caller of a read of one repository. A legacy token that is past its grace counts as none, where
+/// that is enough.
+pub(crate) struct Browsing(pub(crate) Caller);
+
+impl FromRequestParts<Shared> for Browsing {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Shared) -> Result<Self> {
+        refuse_forgery(parts)?;
+        let (hub, token) = (&gateway.hub, shown_token(&parts.headers));
+        let caller = match hub.authenticate_for(token.as_deref(), None).await {
+            Err(HubError::TokenPastGrace) => {
+                let Target { name, .. } = Target::from_request_parts(parts, gateway).await?;
+                let nobody = Caller::anonymous();
+                let opened = Box::pin(hub.open(&nobody, &name, Access::Read)).await;
+                opened.map_err(|_| HubError::TokenPastGrace)?;
+                nobody
+            }
+            caller => caller?,
+        };
+        count_against(&caller);
+        parts.extensions.insert(HasAccount(!caller.is_anonymous()));
+        Ok(Self(caller))
+    }
+}
+
 /// The caller of a read whose answer is the same for everyone who may have it.
 ///
 /// Examining a token that is new to us, or was last seen long ago, takes time. So the read is first

@@ -24,7 +24,7 @@ use crate::compat::listed_folders::{folder_cookies, listed_head};
 use crate::compat::open_files::after_listing;
 use crate::compat::releases::Quirk;
 use crate::error::{Error, Result};
-use crate::request::{Asking, Query, RevisionReader, Target};
+use crate::request::{Browsing, Query, RevisionReader, Target};
 
 /// Every snapshot begins with a description, and may not want the card at all.
 const CARD_PATIENCE: Duration = Duration::from_secs(2);
@@ -151,7 +151,7 @@ struct PathsRequest {
 
 pub(super) async fn paths_info(
     State(gateway): State<Shared>,
-    Asking(caller): Asking,
+    Browsing(caller): Browsing,
     target: Target,
     headers: HeaderMap,
     Small(body): Small,

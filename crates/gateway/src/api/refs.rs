@@ -17,11 +17,11 @@ use super::unsupported_options::{UnsupportedOptions, unsupported};
 use crate::Shared;
 use crate::body::JsonBody;
 use crate::error::Result;
-use crate::request::{Asking, Query, Target};
+use crate::request::{Asking, Browsing, Query, Target};
 
 pub(super) async fn list(
     State(gateway): State<Shared>,
-    Asking(caller): Asking,
+    Browsing(caller): Browsing,
     target: Target,
     query: Query,
 ) -> Result<Json<Value>> {
@@ -55,7 +55,7 @@ pub(super) async fn list(
 
 pub(super) async fn default_branch(
     State(gateway): State<Shared>,
-    Asking(caller): Asking,
+    Browsing(caller): Browsing,
     target: Target,
 ) -> Result<Json<Value>> {
     let branch = hold(|| gateway.hub.default_branch(&caller, &target.name)).await?;
@@ -64,7 +64,7 @@ pub(super) async fn default_branch(
 
 pub(super) async fn history(
     State(gateway): State<Shared>,
-    Asking(caller): Asking,
+    Browsing(caller): Browsing,
     Target { name, revision, .. }: Target,
     paging: Paging,
 ) -> Result<Response> {

@@ -133,6 +133,7 @@ async fn tokens_outlast_a_silent_hub_only_for_the_grace() -> Result<()> {
     let outage = liar.tell(Lie::refuse(|_, _| true, 502, ""));
     eventually("it is told to wait", async || Ok(status(model.refs().await) == 503)).await?;
     ensure_readable(&through(&world, CAT, "lab/open")).await.context("a public read")?;
+    through(&world, CAT, "lab/open").refs().await.context("public refs")?;
     outage.end();
     eventually("it works again", async || Ok(model.refs().await.is_ok())).await?;
 
