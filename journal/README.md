@@ -176,5 +176,6 @@ The testers and reviewers that these pages name are models.
 | | [Seams](seams.md) | |
 | | [Checking own disks from outside](own-disks-checks.md) | That stopping the nodes stops all writes. |
 | | [Every run of the fault tests](fault-runs.md), [the check of release 0.4](release-0.4-check.md), [why no long copy was seen to resume](resumed-copies-under-load.md) | |
+| | [The first fixes after release 0.4](fixes-after-0.4.md) | That a fix whose script and control hold breaks nothing. |
 | | [Bugs that were said to have no fix](no-fix.md) | That nothing can be done if two cases look alike. |
 | | [Every bug that was found](bugs.md) | |
