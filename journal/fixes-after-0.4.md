@@ -43,7 +43,7 @@ Two tests failed by chance. One froze a node before the signal had stopped it, a
 
 ## Tests and scripts that changed
 
-- **`a_hub_that_starts_to_refuse_a_user_does_not_close_her_switched_repositories` has looser successors,** in the view of two readers. Half of it asked that a refusal be ignored, which is the hole that we were closing. The other half now holds only within `--legacy-token-grace`. That is a weaker promise of availability. No test now has the batch route alone refuse her.
+- **`a_hub_that_starts_to_refuse_a_user_does_not_close_her_switched_repositories` has looser successors,** in the view of two readers. Half of it asked that a refusal be ignored, which is the hole that we were closing. The other half now holds only within `--legacy-token-grace`. That is a weaker promise of availability. `a_released_hub_that_is_closed_to_a_user_takes_no_rights` brings the first half back for a released hub. No test now has the batch route alone refuse her.
 - Two tests of `--give-up` set `--lost-after 0s`. A second reader accepted that, and showed that they no longer reach a real survey.
 - `a_prune_by_days_keeps_a_branch_whose_deletion_has_no_date` keeps more after an earlier release, since a commit's date no longer counts. Its old assertion now stands for a dated deletion. Nobody else has read that last form.
 - `refused_write_returns_after_a_disarm` uses only `etcdctl`, so no change of ours can make it hold. A second reader found its successor as strict for Tessera's own writes.
