@@ -145,3 +145,19 @@ On a hub without ids, [a new member's token](bugs/renamed_member_with_a_new_toke
 | Pulls on time by the worse protocol, % | 97.6, 97.0, 69.7 | 93.0, 99.0, 96.3 |
 
 In the third run of f3817bfc, 14 pulls and 9 pushes timed out. We did not trace that. We kept the scan, since it closes a hole. An index of limits by organisation would replace it.
+
+## The first fixes after 0.4
+
+673b733c and 2be6cf4a took turns on a machine of 32 cores that ran nothing else, with `tessera-lab bench --seconds 10 --seed 7`. Shares are those of the worse protocol. No transfer failed.
+
+| | 673b733c | 2be6cf4a |
+|---|---|---|
+| `--unscaled --gbps 24`: pulls on time, % | 99.1, 99.1, 99.1 | 99.1, 99.1, 99.1 |
+| Pushes on time, % | 97.4, 97.4, 100 | 97.4, **92.3, 94.9** |
+| `--cluster --objects disks --gbps 14`: pulls on time, % | **98.9, 98.0**, 100 | 100, **98.9, 97.6** |
+| Pushes on time, % | 100, **92.3**, 100 | 100, 100, **84.6** |
+| Seconds that the host stole from those runs | 2, 11, 2 | 51, 20, 16 |
+| Processor seconds of both runs, with their preparation | 779, 852, 817 | 807, 843, 784 |
+
+Pulls show no cost. Pushes may be later on one node, but that is six late ones against two, of 117 each. Our filter cut off the figures for each busy core.
+The later fixes to copies and to S3's queue were not in that build. With 5 MB/s for each connection to S3, six uploads [take 37 s, against 13](bugs/distant_s3_gets_one_pack_at_a_time.md), in an unoptimised build.

@@ -37,6 +37,7 @@ The last layer of fixes has had no such attack: those to copies, to the capped c
 | `.ci/run` | `4aa78365` | rustdoc refused a link to a private item. |
 | All its tests | `4aa78365` | 1 of 3,208 failed. It was new, and built a state that no release writes. |
 | The 113 scripts | `4aa78365` | 108 held. `busy_repository_never_switches_on_a_slow_hub` has held since its fix. |
+| The 280 older scripts | `4aa78365` | 276 held. Two need llama.cpp or Ollama, which were not installed, and `dead_gateway_stale_cache` is a known issue. The fourth is below. |
 | A store of 0.4, upgraded and restored, embedded and rolling on etcd | `4aa78365` | All 629 answers were the same at each step. |
 
 Two tests failed by chance. One froze a node before the signal had stopped it, and now waits. The other met [a bug](bugs/waiver_during_a_sweep_leaves_its_mark.md), which we found by reading.
@@ -47,6 +48,7 @@ Two tests failed by chance. One froze a node before the signal had stopped it, a
 - Two tests of `--give-up` set `--lost-after 0s`. A second reader accepted that, and showed that they no longer reach a real survey.
 - `a_prune_by_days_keeps_a_branch_whose_deletion_has_no_date` keeps more after an earlier release, since a commit's date no longer counts. Its old assertion now stands for a dated deletion. Nobody else has read that last form.
 - `refused_write_returns_after_a_disarm` uses only `etcdctl`, so no change of ours can make it hold. A second reader found its successor as strict for Tessera's own writes.
+- `held_overtaken_leftovers` holds on 0.4, and now times out. It holds every commit to the hub, and takes a 200 for a change of visibility as the sign of a switch. That change is now passed on, and by the code it waits for a head that only a commit can confirm. The script holds if it holds only its repository's commits and uses `migrate wait`. Nobody else has read that form.
 - `restore_drops_mains_weights_that_the_hub_still_has` was given the `--give-up` that the restore now asks for.
 
 ## Not checked
