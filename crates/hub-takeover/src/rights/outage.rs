@@ -3,8 +3,8 @@
 //! A token's record cannot tell that time, since reads do not renew it. So the laps of `revalidation.rs` note when
 //! the hub last answered.
 //!
-//! Invariant: from format level six until the hub may be off, no legacy token works for longer than the grace
-//! after that.
+//! Invariant: from format level six until the hub may be off, no legacy token works in a request that arrives
+//! later than the grace after that.
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
@@ -14,6 +14,7 @@ use tessera_legacy::Error as LegacyError;
 use tessera_metadata::{FormatLevel, Key, Record};
 use tessera_migration::HOME;
 use tessera_runtime::{Stopwatch, Timestamp};
+use tokio::time::Instant;
 
 use super::TokenRights;
 use crate::rights::revocations::CONFIRMATION_TIMEOUT;
@@ -63,9 +64,10 @@ impl TokenRights {
         Ok(())
     }
 
-    /// Whether the hub has been silent for so long that it may have ended this token unnoticed.
-    pub(super) async fn is_past_grace(&self, token: &Token) -> Result<bool> {
-        let (grace, answers) = (self.settings.token_grace, &self.answers);
+    /// Whether the hub had been silent for so long, when a request `arrived`, that it may have ended this token
+    /// unnoticed. The request's own wait does not count, since that may have been for the metadata.
+    pub(super) async fn is_past_grace(&self, token: &Token, arrived: Instant) -> Result<bool> {
+        let (grace, answers) = (self.settings.token_grace + arrived.elapsed(), &self.answers);
         // An import is the operator's word, and is dated as if the hub had never been asked.
         if token
             .adoption

@@ -247,6 +247,24 @@ async fn a_revocation_counts_although_it_cannot_be_recorded() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_wait_for_the_metadata_is_not_taken_for_the_hubs_silence() -> Result<()> {
+    // Every wait for a record that cannot be stored outlasts this grace.
+    let (mut world, _liar) = with_cat(&[SHORT_MEMORY[0], "--legacy-token-grace=100ms"]).await?;
+    world.worker.process.kill();
+    let stuck = world.gateway.gates.close("token-before-storing")?;
+    let asking = async {
+        loop {
+            show(&world, CAT).await?;
+        }
+    };
+    tokio::select! {
+        failed = asking => return failed,
+        reached = stuck.reached() => reached?,
+    }
+    show(&world, CAT).await
+}
+
+#[tokio::test]
 async fn a_slow_yes_does_not_undo_a_later_no() -> Result<()> {
     let (world, liar) = with_cat(LONG_MEMORY).await?;
     let storing = world.worker.gates.close("token-before-storing")?;
