@@ -5,7 +5,8 @@
 //! *target* time, and a call's deadline starts when it enters. The rest wait for as long as the lane moves.
 //!
 //! An engine may instead limit each call alone, and what it has moved then says little of what it could. So
-//! while company costs the calls no time, the lane tries more.
+//! while company costs the calls no time, the lane tries more. Such trials take a round of calls each, so a lane
+//! may also begin *open*, with no window. If that proves too much, it sends its callers back to the queue, once.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::{Gate, Turn};
 
@@ -40,6 +42,9 @@ pub struct LaneSettings {
     pub longest_trial: Duration,
     /// How many bytes enter at once while nothing is known of the engine.
     pub first_window_bytes: u64,
+    /// With this it begins open, and stays so until a call has had its turn for so long. Its callers must
+    /// then use [`Lane::until_sent_back`].
+    pub longest_open_turn: Option<Duration>,
     /// After how long without an answer it has stalled, at the least and at the most.
     pub patience: RangeInclusive<Duration>,
 }
@@ -49,11 +54,14 @@ pub struct Lane {
     settings: LaneSettings,
     window: Gate,
     slots: Semaphore,
+    sent_back: CancellationToken,
     state: Mutex<State>,
 }
 
 struct State {
     window_bytes: u64,
+    /// While it is, the window is learned but holds nobody back.
+    is_open: bool,
     /// Those that wait, and those that have entered.
     callers: usize,
     arrivals: u64,
@@ -84,8 +92,10 @@ impl Lane {
     /// An empty lane.
     pub fn new(settings: LaneSettings) -> Self {
         let (window_bytes, moved_at) = (settings.first_window_bytes, Instant::now());
+        let is_open = settings.longest_open_turn.is_some();
         let state = State {
             window_bytes,
+            is_open,
             callers: 0,
             arrivals: 0,
             transfers: BTreeMap::new(),
@@ -93,8 +103,9 @@ impl Lane {
             time_alone: Duration::ZERO,
         };
         Self {
-            window: Gate::leaving_a_third(window_bytes),
+            window: Gate::leaving_a_third(if is_open { u64::MAX } else { window_bytes }),
             slots: Semaphore::new(settings.calls),
+            sent_back: CancellationToken::new(),
             state: state.into(),
             settings,
         }
@@ -120,6 +131,31 @@ impl Lane {
         }
         (state.callers, state.arrivals) = (state.callers + 1, state.arrivals + 1);
         Passage { lane: self, number: state.arrivals, _room: None }
+    }
+
+    /// Run beside a call from before it enters, this returns if the lane was open and has let in too much.
+    /// The caller should then drop its call and make it again. Otherwise all might miss their deadlines together.
+    pub async fn until_sent_back(&self) {
+        if !self.state.lock().is_open {
+            return std::future::pending().await;
+        }
+        while self.sent_back.run_until_cancelled(sleep(STALL_CHECK_INTERVAL)).await.is_some() {
+            self.narrow_if_slow();
+        }
+    }
+
+    fn narrow_if_slow(&self) {
+        let mut state = self.state.lock();
+        let oldest = state.transfers.values().map(|it| it.began.elapsed()).max();
+        if state.is_open && oldest >= self.settings.longest_open_turn {
+            (state.is_open, state.window_bytes) = (false, self.settings.first_window_bytes);
+            self.window.resize(state.window_bytes);
+            let under_way: u64 = state.transfers.values().map(|it| it.bytes).sum();
+            let all_fit = under_way <= state.window_bytes && state.callers == state.transfers.len();
+            if state.callers > 1 && !all_fit {
+                self.sent_back.cancel();
+            }
+        }
     }
 
     /// Whether it has work, and the engine has answered none for longer than that work can explain.
@@ -167,7 +203,9 @@ impl Passage<'_> {
         // A prompt call may have had too little company to show all that the engine can do.
         let least_bytes = if is_prompt { state.window_bytes } else { LEAST_WINDOW_BYTES };
         let window_bytes = shown_bytes.max(least_bytes);
-        if std::mem::replace(&mut state.window_bytes, window_bytes) != window_bytes {
+        if std::mem::replace(&mut state.window_bytes, window_bytes) != window_bytes
+            && !state.is_open
+        {
             self.lane.window.resize(window_bytes);
         }
     }
@@ -183,10 +221,11 @@ impl Drop for Passage<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::rc::Rc;
 
     use futures::FutureExt;
     use futures::future::join_all;
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -200,36 +239,52 @@ mod tests {
             target,
             longest_trial: target,
             first_window_bytes: 16 * MIB,
+            longest_open_turn: None,
             patience,
         })
     }
 
     fn lane_with_trials() -> Lane {
-        Lane::new(LaneSettings {
+        Lane::new(with_trials())
+    }
+
+    fn open_lane() -> Lane {
+        Lane::new(LaneSettings { longest_open_turn: Some(30 * SECOND), ..with_trials() })
+    }
+
+    fn with_trials() -> LaneSettings {
+        LaneSettings {
             calls: 16,
             target: 15 * SECOND,
             longest_trial: 45 * SECOND,
             first_window_bytes: 32 * MIB,
+            longest_open_turn: None,
             patience: 90 * SECOND..=90 * SECOND,
-        })
+        }
     }
 
     /// The longest that a call took in its turn, and the time for all, on an engine that they share evenly.
     async fn burst(lane: &Lane, bytes: u64, bytes_per_second: u64) -> (Duration, Duration) {
-        let (began, sharing) = (Instant::now(), Cell::new(0));
-        let call = async |_| {
+        let (began, sharing) = (Instant::now(), Rc::new(()));
+        let attempt = async || {
             let passage = lane.enter(bytes).await;
             assert!(!lane.is_stalled());
-            sharing.set(sharing.get() + 1);
+            let _sharer = sharing.clone();
             let (began, mut moved) = (Instant::now(), 0);
             while moved < bytes {
-                let share = bytes_per_second / 100 / sharing.get();
+                let share = bytes_per_second / 100 / (Rc::strong_count(&sharing) as u64 - 1);
                 sleep(SECOND / 100).await;
                 moved += share;
             }
-            sharing.set(sharing.get() - 1);
             passage.end(true);
             began.elapsed()
+        };
+        let call = async |_| {
+            tokio::select! {
+                biased;
+                took = attempt() => took,
+                () = lane.until_sent_back() => attempt().await,
+            }
         };
         (join_all((0..100).map(call)).await.into_iter().max().unwrap(), began.elapsed())
     }
@@ -272,6 +327,36 @@ mod tests {
             let (longest, _) = burst(&lane_with_trials(), bytes * MIB, rate * MIB).await;
             assert!(longest <= 46 * SECOND, "{bytes} MiB at {rate}: {longest:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_open_lane_holds_nobody_back_while_calls_end_in_time() {
+        let (lane, began) = (open_lane(), Instant::now());
+        let call = async |_| {
+            let passage = lane.enter(60 * MIB).await;
+            assert!(timeout(25 * SECOND, lane.until_sent_back()).await.is_err());
+            passage.end(true);
+        };
+        join_all((0..48).map(call)).await;
+        assert_eq!(began.elapsed(), 3 * 25 * SECOND);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_open_lane_to_an_engine_that_calls_share_loses_one_turn_and_no_call() {
+        for (bytes, rate) in [(2, 1), (15, 1), (15, 3), (64, 2), (64, 5), (64, 20), (64, 40)] {
+            let (longest, all) = burst(&open_lane(), bytes * MIB, rate * MIB).await;
+            let least = SECOND * (100 * bytes / rate) as u32;
+            assert!(longest <= 46 * SECOND, "{bytes} MiB at {rate}: {longest:?}");
+            assert!(all <= least.mul_f64(1.01) + 31 * SECOND, "{bytes} MiB at {rate}: {all:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_call_that_is_alone_is_not_sent_back() {
+        let lane = open_lane();
+        let _long = lane.enter(64 * MIB).await;
+        assert!(timeout(59 * SECOND, lane.until_sent_back()).await.is_err());
+        assert!(lane.enter(64 * MIB).now_or_never().is_none());
     }
 
     #[tokio::test(start_paused = true)]

@@ -19,6 +19,7 @@ const WRITES: LaneSettings = LaneSettings {
     // The writes to one disk always share it.
     longest_trial: Duration::from_secs(3),
     first_window_bytes: 16 << 20,
+    longest_open_turn: None,
     patience: Duration::from_secs(10)..=Duration::from_secs(42),
 };
 
