@@ -8,6 +8,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -110,6 +111,11 @@ pub struct Recalled {
 pub trait Connector: Send + Sync + 'static {
     /// The disk of this record. The call is cheap, and waits for nothing.
     fn connect(&self, record: &DiskRecord) -> Arc<dyn Disk>;
+
+    /// How much longer a call to that disk would take now, for want of an idle connection.
+    fn time_to_connect(&self, _record: &DiskRecord) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// An object's bytes, with a checksum that goes with them from the writer to each disk.

@@ -122,6 +122,41 @@ pub fn set_background_niceness(niceness: u8) {
     NICENESS.store(niceness, Ordering::Relaxed);
 }
 
+/// Lets this thread, and those that it starts, take a core as soon as they wake. It is for a server that does little
+/// for each call, beside a busy node (`journal/cold-connections.md`). Its [`background`] work gains no priority.
+///
+/// A niceness other than 0 is the operator's, and stays. A refusal costs only the priority.
+pub fn go_first() {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::process::{getpriority_process, setpriority_process};
+        const FIRST_NICENESS: i32 = -10;
+        /// Since Linux 6.12, a thread that wakes waits for the end of another's turn unless its own are shorter.
+        const TURN_NANOSECONDS: u64 = 500_000;
+
+        if getpriority_process(None) == Ok(0) {
+            setpriority_process(None, FIRST_NICENESS).ok();
+        }
+        let niceness = getpriority_process(None).unwrap_or(0);
+        set_background_niceness(niceness.min(0).unsigned_abs() as u8);
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: 0,
+            sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+            sched_nice: niceness,
+            sched_priority: 0,
+            sched_runtime: TURN_NANOSECONDS,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        #[allow(unsafe_code, reason = "rustix does not have this call")]
+        // SAFETY: the call reads only `attributes`, which states its own size.
+        unsafe {
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0)
+        };
+    }
+}
+
 /// Only on Linux does a thread have a niceness of its own. A refusal costs only the priority.
 fn lower_priority() {
     #[cfg(target_os = "linux")]

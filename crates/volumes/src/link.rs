@@ -205,6 +205,10 @@ impl Link {
         self.usual_read().max(QUICK_READ) * (self.reads.load(Relaxed) + 1)
     }
 
+    pub(crate) fn time_to_connect(&self) -> Duration {
+        self.connector.time_to_connect(&self.record())
+    }
+
     /// Another holder has answered first, so this one's read is dropped before it can show how slow it is.
     pub(crate) fn note_overtaken(&self, after: Duration) {
         let usual = self.usual_read().max(after);

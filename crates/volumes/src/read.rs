@@ -187,10 +187,12 @@ impl Volumes {
             if is_down {
                 self.records.doubt(volume);
             }
-            let factor =
-                if record.site.machine == self.settings.machine { 1 } else { OWN_DISK_FACTOR };
+            let time = match record.site.machine == self.settings.machine {
+                true => holder.expected_read(),
+                false => (holder.expected_read() + holder.time_to_connect()) * OWN_DISK_FACTOR,
+            };
             let is_incomplete = !volume.record.is_complete_on(holder.id);
-            ((is_down, is_incomplete), holder.expected_read() * factor, random::<u8>(), holder)
+            ((is_down, is_incomplete), time, random::<u8>(), holder)
         }));
         ranked.sort_by_key(|&(flaws, time, lot, _)| (flaws, time, lot));
         let fit = ranked.partition_point(|it| it.0 == (false, false));

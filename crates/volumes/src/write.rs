@@ -12,7 +12,7 @@ use tessera_disk::{
 };
 use tessera_objects::{Error, Payload, Result};
 use tessera_runtime::headway::{self, Headway};
-use tessera_runtime::{background, random};
+use tessera_runtime::{compute, random};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Volumes;
@@ -23,8 +23,8 @@ pub(crate) const SILENCE: Duration = Duration::from_millis(1500);
 /// So has one whose server answers, but whose disk takes this long once the write has its turn, and a second more for each of these.
 pub(crate) const LONGEST_WRITE: Duration = Duration::from_secs(10);
 const LEAST_BYTES_PER_SECOND: u64 = 2 << 20;
-/// The checksum of a smaller object takes less time than the way to another thread.
-const LEAST_BYTES_FOR_A_THREAD: usize = 256 << 10;
+/// The checksum of a smaller object takes less time than the way to another thread of a busy machine.
+const LEAST_BYTES_FOR_A_THREAD: usize = 2 << 20;
 
 #[tessera_runtime::boxed]
 impl Volumes {
@@ -36,7 +36,8 @@ impl Volumes {
         }
         let object = match payload.content_length() {
             ..LEAST_BYTES_FOR_A_THREAD => Object::new(payload),
-            _ => background(move || Object::new(payload)).await,
+            // In the background, these few milliseconds would wait behind the coding of whole packs.
+            _ => compute(move || Object::new(payload)).await,
         };
         // Each disk has its turns, so one that stores wrong bytes is soon found out.
         let reader = usize::from(random::<u16>()) % COPIES;

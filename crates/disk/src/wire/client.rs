@@ -8,7 +8,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tessera_objects::Payload;
 use tessera_runtime::headway;
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
@@ -16,13 +15,15 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
-use super::{Answer, Call, Connection, Key, buffered, greeting, message};
+use super::{Answer, Call, Connection, Key, buffered, greeting, message, sockets};
 use crate::{
     Connector, Description, Disk, DiskId, DiskRecord, Error, Line, MAX_OBJECT_BYTES, Reply,
     Request, Result,
 };
 
 const CONNECT_TIME: Duration = Duration::from_secs(5);
+/// A longer one has met a lost packet or a server that stands still, which says nothing of the next.
+const LONGEST_USUAL_HANDSHAKE: Duration = Duration::from_millis(20);
 /// Callers that have somewhere else to turn give up far sooner. A write has no such limit, since it may
 /// wait in a long queue. Its caller sets one, and goes by the [`headway`] that is noted meanwhile.
 const CALL_TIME: Duration = Duration::from_secs(300);
@@ -55,6 +56,8 @@ struct Idle {
     /// By address, with the most recently used last.
     connections: HashMap<String, Vec<(Instant, Connection)>>,
     swept_at: Instant,
+    /// A moving average of how long TCP has taken to connect, to any server.
+    handshake: Duration,
 }
 
 struct WireLine {
@@ -97,7 +100,8 @@ impl WireConnector {
     /// It connects to nothing yet.
     pub fn new(settings: ClientSettings) -> Result<Self> {
         let tls = settings.authorities.as_deref().map(trusting).transpose()?;
-        let idle = Mutex::new(Idle { connections: HashMap::new(), swept_at: Instant::now() });
+        let (connections, handshake) = Default::default();
+        let idle = Mutex::new(Idle { connections, swept_at: Instant::now(), handshake });
         Ok(Self(Arc::new(Shared { settings, tls, idle })))
     }
 
@@ -145,8 +149,9 @@ impl WireConnector {
     /// Also says whether the `first` call has gone with the greeting.
     async fn open(&self, address: &str, first: &Call) -> io::Result<Result<(Connection, bool)>> {
         let (wants_tls, authority) = authority_of(address).map_err(io::Error::other)?;
-        let stream = TcpStream::connect(authority).await?;
-        stream.set_nodelay(true)?;
+        let began = Instant::now();
+        let stream = sockets::connect(authority).await?;
+        self.note_handshake(began.elapsed());
         let mut connection = match (wants_tls, &self.0.tls) {
             (false, _) => buffered(stream),
             (true, None) => {
@@ -162,6 +167,11 @@ impl WireConnector {
         let greeted =
             greeting::as_client(&mut connection, (key, delete_key.as_ref()), first).await?;
         Ok(greeted.map(|is_sent| (connection, is_sent)))
+    }
+
+    fn note_handshake(&self, took: Duration) {
+        let usual = &mut self.0.idle.lock().handshake;
+        *usual = (*usual * 3 + took.min(LONGEST_USUAL_HANDSHAKE)) / 4;
     }
 
     fn take_idle(&self, address: &str) -> Option<Connection> {
@@ -210,6 +220,15 @@ impl Connector for WireConnector {
     fn connect(&self, record: &DiskRecord) -> Arc<dyn Disk> {
         let (connector, address) = (self.clone(), record.site.address.clone());
         Arc::new(WireLine { connector, address, id: record.id })
+    }
+
+    /// A new connection loses one round trip to its handshake, and about another to its slow start.
+    fn time_to_connect(&self, record: &DiskRecord) -> Duration {
+        let idle = self.0.idle.lock();
+        match idle.connections.get(&record.site.address).and_then(|kept| kept.last()) {
+            Some((used_at, _)) if used_at.elapsed() < IDLE_TIME => Duration::ZERO,
+            _ => idle.handshake * 2,
+        }
     }
 }
 

@@ -176,6 +176,11 @@ impl Open {
 }
 
 impl Place {
+    /// Whether it has the larger buffers.
+    pub(super) fn is_one_of_few(&self) -> bool {
+        self.buffer_bytes == BUFFER_BYTES_OF_FEW
+    }
+
     /// Notes that bytes have moved just now.
     pub(super) fn note_activity(&self) {
         let micros = self.connections.began.elapsed().as_micros() as u64;

@@ -41,13 +41,15 @@ const STORE_POLL: (Duration, Duration) = (Duration::from_millis(250), Duration::
 const REOPEN_PAUSE: Duration = Duration::from_secs(2);
 /// The pause grows while opening does not help, since that reads every partition.
 const LONGEST_REOPEN_PAUSE: Duration = Duration::from_secs(30);
-/// The kernel lowers it to its own limit.
-const BACKLOG: i32 = 4096;
+/// A few connections from each node of a large cluster.
+const USUAL_FILES: u32 = 16_384;
 
 /// It has a runtime of its own: few threads move the bytes, and each disk needs some to wait on it.
 pub(crate) async fn run(settings: DiskServer, output: Output) -> Result<()> {
     process::start_logging(&settings.logging)?;
     process::raise_file_limit();
+    process::make_room_for_files(USUAL_FILES);
+    tessera_runtime::go_first();
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .enable_all()
@@ -115,9 +117,7 @@ async fn serve(settings: &DiskServer, output: Output) -> Result<()> {
 
 async fn bind(address: &str, flag: &str) -> Result<TcpListener> {
     let hint = || format!("cannot listen on {address}; choose another address with {flag}");
-    let listener = TcpListener::bind(address).await.with_context(hint)?;
-    socket2::SockRef::from(&listener).listen(BACKLOG)?;
-    Ok(listener)
+    tessera_disk::listen(address).await.with_context(hint)
 }
 
 /// Where others reach this server.

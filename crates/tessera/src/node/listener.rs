@@ -36,6 +36,8 @@ use super::unread_bodies::{Drainable, Unread};
 /// The request line and all headers together.
 const MAX_HEAD_BYTES: usize = 32 << 10;
 const BACKLOG: u32 = 8192;
+/// While few connections are open, an upload may send this much before the kernel has measured its way.
+const FIRST_WINDOW_BYTES: u32 = 1 << 20;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Closing an idle connection can race with a request that an old client will not repeat, so it is
@@ -151,6 +153,9 @@ impl Connection {
         let _ = stream.set_nodelay(true);
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(place.buffer_bytes);
+        if place.is_one_of_few() {
+            tessera_runtime::widen_receive_window(&stream, FIRST_WINDOW_BYTES);
+        }
         let Some(tls) = &self.tls else { return self.converse(stream, place).await };
         match timeout(HANDSHAKE_TIMEOUT, tls.acceptor().accept(stream)).await {
             Ok(Ok(stream)) => self.converse(stream, place).await,
