@@ -34,7 +34,9 @@ const OFFER_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 pub(crate) const LONGEST_CALL: Duration = Duration::from_secs(60);
 
-/// This machine's own disk is read unless it looks so many times as slow as another.
+/// This machine's own disk is asked first while its short reads take less than this, since it declines for nothing.
+const PROMPT_OWN_READ: Duration = Duration::from_millis(30);
+/// A slower one is still read unless it looks so many times as slow as another.
 const OWN_DISK_FACTOR: u32 = 4;
 
 /// How many holders must deny an object.
@@ -188,6 +190,7 @@ impl Volumes {
                 self.records.doubt(volume);
             }
             let time = match record.site.machine == self.settings.machine {
+                true if holder.usual_read() < PROMPT_OWN_READ => Duration::ZERO,
                 true => holder.expected_read(),
                 false => (holder.expected_read() + holder.time_to_connect()) * OWN_DISK_FACTOR,
             };
