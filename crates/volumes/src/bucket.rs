@@ -12,6 +12,7 @@ use tessera_objects::{Bucket, Error, Payload, Result, may_start_volume_names, vo
 
 use crate::hedge::{Attempts, Hedging};
 use crate::open::OpenVolumes;
+use crate::own_machine::Allowance;
 use crate::records::Records;
 
 /// What a node's cell needs to know of the node.
@@ -19,7 +20,7 @@ use crate::records::Records;
 pub struct Settings {
     /// The store's epoch, with which the ids of new volumes begin.
     pub epoch: u64,
-    /// Reads prefer the disks of this machine.
+    /// Reads and writes prefer the disks of this machine.
     pub machine: String,
     /// A volume is closed at this size, or sooner if its disks are small.
     pub volume_bytes: u64,
@@ -36,6 +37,7 @@ impl Default for Settings {
 pub struct Volumes {
     pub(crate) records: Arc<Records>,
     pub(crate) open: Arc<OpenVolumes>,
+    pub(crate) allowance: Arc<Allowance>,
     pub(crate) hedging: Arc<Hedging>,
     pub(crate) settings: Arc<Settings>,
     places: Arc<dyn Bucket>,
@@ -54,6 +56,7 @@ impl Volumes {
         Self {
             records,
             open: Arc::default(),
+            allowance: Arc::default(),
             hedging: Arc::default(),
             settings: settings.into(),
             places,

@@ -21,6 +21,7 @@ mod doubts;
 mod hedge;
 mod link;
 mod open;
+mod own_machine;
 mod read;
 mod records;
 mod silent;

@@ -80,12 +80,16 @@ impl Volumes {
 
     /// `None` if one of the chosen disks turns out to be leaving. It is then not chosen again.
     async fn volume_on_some_triple(&self) -> Result<Option<VolumeId>> {
-        let candidates = match self.choose_among(&self.records.disks().await?) {
-            Ok(candidates) => candidates,
-            Err(_) => {
-                self.records.look_for_more_disks().await?;
-                self.choose_among(&self.records.disks().await?)?
-            }
+        let disks = self.records.disks().await?;
+        let candidates = match self.own_candidates(&disks).await {
+            Some(own) => own,
+            None => match self.choose_among(&disks) {
+                Ok(candidates) => candidates,
+                Err(_) => {
+                    self.records.look_for_more_disks().await?;
+                    self.choose_among(&self.records.disks().await?)?
+                }
+            },
         };
         let triple = self.least_busy(candidates).await;
         if let Some(volume) = self.open.known(triple) {
@@ -155,23 +159,23 @@ impl Volumes {
         });
     }
 
-    fn choose_among(&self, disks: &[Arc<Link>]) -> Result<Vec<Triple>> {
+    /// The disks that nothing speaks against.
+    pub(crate) fn sound_among(&self, disks: &[Arc<Link>]) -> Vec<Arc<DiskRecord>> {
         let silent = self.records.silent.read();
-        let those = |is_wanted: &dyn Fn(&Arc<Link>, &DiskRecord) -> bool| {
-            let records = disks.iter().map(|link| (link, link.record()));
-            let wanted = records.filter(|(link, it)| it.takes_volumes() && is_wanted(link, it));
-            Vec::from_iter(wanted.map(|(_, record)| record))
-        };
-        let sound = those(&|link, record| {
+        takers_among(disks, |link, record| {
             record.space.free_bytes >= MAX_OBJECT_BYTES as u64
                 && !silent.contains(&link.id)
                 && !link.is_down(read::SILENCE)
                 && link.refusal_within(AVOIDED_FOR).is_none()
-        });
+        })
+    }
+
+    fn choose_among(&self, disks: &[Arc<Link>]) -> Result<Vec<Triple>> {
+        let sound = self.sound_among(disks);
         // A record's free space can be a minute old, so only a disk itself can say that it is full.
         // One that has refused an upload still has its reserve for a compaction.
         let usable = |excused: Option<Refusal>| {
-            those(&|link, _| {
+            takers_among(disks, |link, _| {
                 let refusal = link.refusal_within(BARRED_FOR);
                 !link.is_down(write::SILENCE) && (refusal.is_none() || refusal == excused)
             })
@@ -187,4 +191,13 @@ impl Volumes {
         )),
     })
     }
+}
+
+fn takers_among(
+    disks: &[Arc<Link>],
+    is_wanted: impl Fn(&Arc<Link>, &DiskRecord) -> bool,
+) -> Vec<Arc<DiskRecord>> {
+    let records = disks.iter().map(|link| (link, link.record()));
+    let wanted = records.filter(|(link, it)| it.takes_volumes() && is_wanted(link, it));
+    wanted.map(|(_, record)| record).collect()
 }

@@ -18,7 +18,7 @@ use crate::triples::Triple;
 /// If a third of all triples are busy, one write in 27 finds no other.
 pub(crate) const CANDIDATES: usize = 3;
 /// A disk that has no more than this to write is as good as idle.
-const IDLE_BYTES: u64 = 1 << 20;
+pub(crate) const IDLE_BYTES: u64 = 1 << 20;
 /// What it counts for that a disk is behind with its reads. Every write ends with a read.
 const BEHIND_BYTES: u64 = 4 << 20;
 /// To wait longer for a better triple would cost more than it is likely to save.
@@ -28,7 +28,9 @@ const PATIENCE: Duration = Duration::from_millis(25);
 impl Volumes {
     /// The first to answer that it is idle, or else the least busy of those that answer in time.
     pub(crate) async fn least_busy(&self, candidates: Vec<Triple>) -> Triple {
-        let ask = async |triple: &Triple| Some((self.backlog_of(*triple).await?, *triple));
+        let ask = async |&triple: &Triple| {
+            Some((self.backlog_of(triple, self.open.known(triple)).await?, triple))
+        };
         let answers = FuturesUnordered::from_iter(candidates.iter().map(ask));
         let mut answers = std::pin::pin!(answers.take_until(sleep(PATIENCE)));
         let mut best = (u64::MAX, candidates[0]);
@@ -40,12 +42,15 @@ impl Volumes {
         best.1
     }
 
-    /// That of its busiest disk, in bytes, unless one fails.
-    async fn backlog_of(&self, triple: Triple) -> Option<u64> {
-        let volume = self.open.known(triple);
+    /// That of the busiest of these disks, in bytes, unless one fails.
+    pub(crate) async fn backlog_of<const N: usize>(
+        &self,
+        disks: [DiskId; N],
+        volume: Option<VolumeId>,
+    ) -> Option<u64> {
         // A call that was dropped would close its connection.
         let ask = |disk| tokio::spawn(self.clone().load_of(disk, volume));
-        let loads = try_join_all(triple.map(ask).map(async |it| it.await.ok().flatten().ok_or(())));
+        let loads = try_join_all(disks.map(ask).map(async |it| it.await.ok().flatten().ok_or(())));
         let bytes = |it: Load| it.write_bytes + u64::from(it.is_behind_with_reads) * BEHIND_BYTES;
         loads.await.ok()?.into_iter().map(bytes).max()
     }

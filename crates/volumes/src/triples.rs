@@ -16,6 +16,8 @@ const TRIPLES_PER_LEADER: u64 = 3;
 const DRAWS: usize = 3;
 /// Some disks are in twice as many triples as others. With this power of their free share they still fill nearly evenly.
 const STEEPNESS: i32 = 8;
+/// A triple is preferred only while each of its disks has this much of the mean free share.
+const LEAST_RELATIVE_ROOM: f64 = 0.95;
 
 /// In the order of their ids.
 pub(crate) type Triple = [DiskId; COPIES];
@@ -24,17 +26,33 @@ type Disks<'a> = [&'a DiskRecord; COPIES];
 
 /// Disks on three machines, and in as many zones as there are. `None` with fewer machines.
 pub(crate) fn choose(disks: &[Arc<DiskRecord>]) -> Option<Triple> {
-    let free = |disk: &DiskRecord| disk.space.free_bytes.max(1) as f64;
     let one = |_| {
         let leader = draw(disks, |disk| free(disk))?;
         led_by(leader, random::<u64>() % TRIPLES_PER_LEADER, disks)
     };
     let drawn: Vec<_> = (0..DRAWS).map(one).collect::<Option<_>>()?;
-    let least_free_share =
-        |triple: &Disks| triple.iter().map(|it| free(it) / size(it)).fold(f64::MAX, f64::min);
-    let mut triple = draw(&drawn, |it| least_free_share(it).powi(STEEPNESS))?.map(|disk| disk.id);
+    draw(&drawn, |it| least_free_share(it).powi(STEEPNESS)).map(ids_of)
+}
+
+/// One disk of this machine, and those of the triples that it leads which are no fuller than others.
+pub(crate) fn led_from(machine: &str, disks: &[Arc<DiskRecord>]) -> Option<(DiskId, Vec<Triple>)> {
+    let own = Vec::from_iter(disks.iter().filter(|it| it.site.machine == machine));
+    let leader = draw(&own, |disk| free(disk))?;
+    let sum = |of: fn(&DiskRecord) -> f64| disks.iter().map(|it| of(it)).sum::<f64>();
+    let least_share = sum(free) / sum(size) * LEAST_RELATIVE_ROOM;
+    let led = (0..TRIPLES_PER_LEADER).filter_map(|number| led_by(leader, number, disks));
+    let roomy = led.filter(|it| least_free_share(it) >= least_share).map(|it| ids_of(&it));
+    Some((leader.id, Vec::from_iter(roomy))).filter(|(_, triples)| !triples.is_empty())
+}
+
+fn ids_of(disks: &Disks) -> Triple {
+    let mut triple = disks.map(|disk| disk.id);
     triple.sort();
-    Some(triple)
+    triple
+}
+
+fn least_free_share(disks: &Disks) -> f64 {
+    disks.iter().map(|it| free(it) / size(it)).fold(f64::MAX, f64::min)
 }
 
 /// On how many machines these disks are.
@@ -71,6 +89,10 @@ fn led_by<'a>(
     Some([leader, second, partner(&[leader, second])?])
 }
 
+fn free(disk: &DiskRecord) -> f64 {
+    disk.space.free_bytes.max(1) as f64
+}
+
 fn size(disk: &DiskRecord) -> f64 {
     disk.space.total_bytes.max(1) as f64
 }
@@ -105,12 +127,7 @@ mod tests {
 
     fn all_triples(disks: &[Arc<DiskRecord>]) -> BTreeSet<Triple> {
         let leads = disks.iter().flat_map(|it| (0..TRIPLES_PER_LEADER).map(move |n| (it, n)));
-        let sorted = |triple: Disks| {
-            let mut ids = triple.map(|it| it.id);
-            ids.sort();
-            ids
-        };
-        leads.map(|(leader, number)| sorted(led_by(leader, number, disks).unwrap())).collect()
+        leads.map(|(leader, number)| ids_of(&led_by(leader, number, disks).unwrap())).collect()
     }
 
     #[test]
@@ -132,6 +149,18 @@ mod tests {
         assert!((0..500).all(|_| before.contains(&choose(&disks).unwrap())));
         let after = all_triples(&disks[1..]);
         assert!(before.difference(&after).all(|triple| triple.contains(&DiskId(0))));
+    }
+
+    #[test]
+    fn a_machine_prefers_only_triples_that_all_use_and_none_with_a_fuller_disk() {
+        let mut disks = cluster(60, 30, 3);
+        let (leader, own) = led_from("7", &disks).unwrap();
+        assert_eq!((leader.0 % 30, own.len()), (7, 3));
+        assert!(own.iter().all(|it| it.contains(&leader) && all_triples(&disks).contains(it)));
+        for number in [7, 37] {
+            Arc::make_mut(&mut disks[number]).space.free_bytes = 900;
+        }
+        assert_eq!((led_from("7", &disks), led_from("none", &disks)), (None, None));
     }
 
     #[test]

@@ -34,6 +34,9 @@ impl Volumes {
             self.open.forget(id);
             return Err(Error::NeedsNewKey { cause: format!("volume {id} is sealed") });
         }
+        if volume.holders.iter().any(|it| it.record().site.machine == self.settings.machine) {
+            self.allowance.spend(payload.content_length() as u64);
+        }
         let object = match payload.content_length() {
             ..LEAST_BYTES_FOR_A_THREAD => Object::new(payload),
             // In the background, these few milliseconds would wait behind the coding of whole packs.

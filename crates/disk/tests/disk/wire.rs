@@ -237,3 +237,12 @@ async fn a_kept_connection_to_a_server_that_has_restarted_costs_no_failure() {
         serving.await.unwrap_err();
     }
 }
+
+#[tokio::test]
+async fn only_a_server_without_an_idle_connection_takes_time_to_connect() {
+    let rig = Rig::over_the_wire(server_settings(), client_settings()).await;
+    let (connector, called) = (WireConnector::new(client_settings()).unwrap(), rig.record(0));
+    connector.connect(&called).describe().await.unwrap();
+    assert!(connector.time_to_connect(&called).is_zero());
+    assert!(!connector.time_to_connect(&DiskRecord { site: site(1), ..called }).is_zero());
+}

@@ -25,6 +25,8 @@ pub(crate) enum Fault {
     Stalled,
     /// Every call but a probe takes so long.
     Slow(Duration),
+    /// The same, and it has no open connection until it has been sent one of the calls that are still noted.
+    Distant(Duration),
     /// It declines what it may, and takes so long for the rest.
     Behind(Duration),
     /// A write waits so long in a queue that moves, and then takes so long.
@@ -138,6 +140,15 @@ impl Connector for Cluster {
     fn connect(&self, record: &DiskRecord) -> Arc<dyn Disk> {
         Arc::new(Faulty(self.clone(), record.clone()))
     }
+
+    fn time_to_connect(&self, record: &DiskRecord) -> Duration {
+        match self.faults.lock().get(&record.id) {
+            Some(Fault::Distant(trip)) if self.calls.lock().iter().all(|it| it.0 != record.id) => {
+                2 * *trip
+            }
+            _ => Duration::ZERO,
+        }
+    }
 }
 
 struct Faulty(Cluster, DiskRecord);
@@ -154,7 +165,7 @@ impl Line for Faulty {
             (Some(Fault::Frozen), _) => pending().await,
             (None, _) | (_, Request::Describe) => {}
             (Some(Fault::Stalled), _) => pending().await,
-            (Some(Fault::Slow(time)), _) => tokio::time::sleep(time).await,
+            (Some(Fault::Slow(time) | Fault::Distant(time)), _) => tokio::time::sleep(time).await,
             (
                 Some(Fault::Behind(_)),
                 Request::Get { may_decline: true, .. } | Request::Inspect { may_decline: true, .. },

@@ -1,12 +1,13 @@
 //! Which disks get a new pack, and what it costs to find them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use tessera_disk::{Connector, DiskRecord, DiskState, VolumeRecord};
 use tessera_objects::{Bucket, Result};
-use tessera_volumes::Volumes;
+use tessera_volumes::{Settings, Volumes};
 use tokio::time::Instant;
 
 use crate::cluster::{Cluster, Fault, noise};
@@ -21,7 +22,7 @@ async fn a_disk_that_is_busy_or_slow_to_answer_gets_few_packs_and_delays_no_othe
     let cluster = Cluster::start(12).await;
     let packs_of_the_first = async || {
         for number in 0..200 {
-            put(&cluster.node(), number).await.unwrap();
+            put(&cluster.node_with(Settings::default()), number).await.unwrap();
         }
         cluster.take_calls("put").into_iter().filter(|machine| *machine == 0).count()
     };
@@ -54,7 +55,7 @@ async fn a_node_that_has_warmed_up_writes_without_reading_the_metadata() {
     let calls = || {
         let mut text = String::new();
         encode(&mut text, &registry).unwrap();
-        std::collections::BTreeSet::from_iter(text.lines().map(str::to_owned))
+        BTreeSet::from_iter(text.lines().map(str::to_owned))
     };
     let node = cluster.node();
     node.warm_up().await.unwrap();
@@ -92,4 +93,51 @@ async fn no_volume_is_opened_on_a_disk_that_was_drained_since_the_table_was_read
     }
     let volumes = cluster.volumes().await;
     assert!(volumes.iter().all(|it| it.held_since(drained.id).is_none()), "{volumes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_packs_have_a_copy_on_the_writers_machine_unless_its_disk_is_busy() {
+    let cluster = Cluster::start(24).await;
+    let node = cluster.node();
+    let holders = async || {
+        for number in 0..50 {
+            put(&node, number).await.unwrap();
+        }
+        let holders = cluster.take_calls("put");
+        (holders.iter().filter(|it| **it == 0).count(), BTreeSet::from_iter(holders).len())
+    };
+    assert!(matches!(holders().await, (50, ..=7)));
+    for fault in [Fault::Writing(20 << 20), Fault::Slow(Duration::from_secs(1))] {
+        cluster.set(0, fault);
+        assert!(matches!(holders().await, (..=2, 16..)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_file_is_spread_over_all_disks() {
+    let cluster = Cluster::start(24).await;
+    let node = cluster.node();
+    let first = format!("00/a-vol.{}-0", node.choose_volume().await.unwrap().unwrap());
+    node.put(&first, vec![0; 65 << 20].into()).await.unwrap();
+    for number in 0..50 {
+        put(&node, number).await.unwrap();
+    }
+    assert!(BTreeSet::from_iter(cluster.take_calls("put")).len() >= 20);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    put(&node, 50).await.unwrap();
+    assert!(cluster.take_calls("put").contains(&0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_stay_with_a_holder_that_has_an_open_connection() {
+    let cluster = Cluster::start(3).await;
+    let node = cluster.node_with(Settings::default());
+    let name = format!("00/a-vol.{}-0", node.choose_volume().await.unwrap().unwrap());
+    node.put(&name, noise(0, 1000).into()).await.unwrap();
+    (0..3).for_each(|machine| cluster.set(machine, Fault::Distant(Duration::from_millis(8))));
+    cluster.take_calls("get");
+    for _ in 0..10 {
+        node.get(&name, 0..1000).await.unwrap();
+    }
+    assert_eq!(BTreeSet::from_iter(cluster.take_calls("get")).len(), 1);
 }
