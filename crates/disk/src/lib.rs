@@ -33,5 +33,5 @@ pub use medium::Medium;
 pub use memory::{MemoryDisks, MemoryLine};
 pub use volume_record::{COPIES, Coding, Holding, Tenure, VolumeRecord};
 pub use wire::{
-    Acceptor, ClientSettings, Key, Server, ServerSettings, WireConnector, authority_of, listen,
+    Acceptor, ClientSettings, Key, Server, ServerSettings, WireConnector, authority_of,
 };

@@ -79,7 +79,7 @@ impl Peers {
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .build()?;
-        let network = Arc::new(http.clone());
+        let network = Arc::new(network::Sockets::new(http.clone()));
         Ok(Self { members: Arc::new(Members::new(name)), signer, http, network })
     }
 

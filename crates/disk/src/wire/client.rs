@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tessera_objects::Payload;
-use tessera_runtime::headway;
+use tessera_runtime::{headway, tcp};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
@@ -15,7 +15,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
-use super::{Answer, Call, Connection, Key, buffered, greeting, message, sockets};
+use super::{Answer, Call, Connection, Key, buffered, greeting, message};
 use crate::{
     Connector, Description, Disk, DiskId, DiskRecord, Error, Line, MAX_OBJECT_BYTES, Reply,
     Request, Result,
@@ -150,7 +150,7 @@ impl WireConnector {
     async fn open(&self, address: &str, first: &Call) -> io::Result<Result<(Connection, bool)>> {
         let (wants_tls, authority) = authority_of(address).map_err(io::Error::other)?;
         let began = Instant::now();
-        let stream = sockets::connect(authority).await?;
+        let stream = tcp::connect(authority).await?;
         self.note_handshake(began.elapsed());
         let mut connection = match (wants_tls, &self.0.tls) {
             (false, _) => buffered(stream),

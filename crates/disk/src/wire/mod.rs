@@ -9,7 +9,6 @@ mod lanes;
 mod message;
 mod metrics;
 mod server;
-mod sockets;
 
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
@@ -17,7 +16,6 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 pub use self::client::{ClientSettings, WireConnector, authority_of};
 pub use self::greeting::Key;
 pub use self::server::{Acceptor, Server, ServerSettings};
-pub use self::sockets::listen;
 use crate::{Description, DiskId, Reply, Request, Result};
 
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}

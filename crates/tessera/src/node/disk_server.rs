@@ -117,7 +117,7 @@ async fn serve(settings: &DiskServer, output: Output) -> Result<()> {
 
 async fn bind(address: &str, flag: &str) -> Result<TcpListener> {
     let hint = || format!("cannot listen on {address}; choose another address with {flag}");
-    tessera_disk::listen(address).await.with_context(hint)
+    tessera_runtime::tcp::listen(address).await.with_context(hint)
 }
 
 /// Where others reach this server.

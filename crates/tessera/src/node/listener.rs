@@ -154,7 +154,7 @@ impl Connection {
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(place.buffer_bytes);
         if place.is_one_of_few() {
-            tessera_runtime::widen_receive_window(&stream, FIRST_WINDOW_BYTES);
+            tessera_runtime::tcp::widen_receive_window(&stream, FIRST_WINDOW_BYTES);
         }
         let Some(tls) = &self.tls else { return self.converse(stream, place).await };
         match timeout(HANDSHAKE_TIMEOUT, tls.acceptor().accept(stream)).await {

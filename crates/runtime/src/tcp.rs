@@ -1,9 +1,13 @@
-//! The TCP sockets of both ends. In a large cluster most calls are among the first on their connection.
+//! TCP connections that can receive a long message as soon as they are open (`journal/cold-connections.md`).
+//!
+//! Linux begins with a receive window of 64 KiB, and takes a round trip or two for each doubling. `SO_RCVBUF` would
+//! begin wider, but is capped at 208 KiB on most kernels and ends all later growth. A low-water mark widens the
+//! buffer too, which then stays so and can still grow. The buffer takes memory only for bytes that wait in it.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 
-use tessera_runtime::widen_receive_window;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 /// What a new connection can receive at once. More would gain nothing, since its sender starts slowly too.
@@ -11,7 +15,7 @@ const FIRST_WINDOW_BYTES: u32 = 2 << 20;
 /// The kernel lowers it to its own limit.
 const BACKLOG: u32 = 4096;
 
-/// Takes a `HOST:PORT` for a [`Server`](super::Server).
+/// Takes a `HOST:PORT` for a server that only the cluster's own processes call.
 pub async fn listen(authority: &str) -> io::Result<TcpListener> {
     with_socket(authority, async |socket, address| {
         socket.set_reuseaddr(true)?;
@@ -21,7 +25,8 @@ pub async fn listen(authority: &str) -> io::Result<TcpListener> {
     .await
 }
 
-pub(super) async fn connect(authority: &str) -> io::Result<TcpStream> {
+/// Connects to a `HOST:PORT` of the cluster.
+pub async fn connect(authority: &str) -> io::Result<TcpStream> {
     with_socket(authority, TcpSocket::connect).await
 }
 
@@ -48,6 +53,25 @@ fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     socket.set_nodelay(true)?;
     widen_receive_window(&socket, FIRST_WINDOW_BYTES);
     Ok(socket)
+}
+
+/// Widens the window of a socket, and of those that it accepts. It gains most before the socket connects or
+/// listens. A refusal costs only speed.
+pub fn widen_receive_window(socket: impl AsFd, bytes: u32) {
+    #[cfg(target_os = "linux")]
+    for (level, option, value) in [
+        (libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes),
+        (libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1),
+        // The mark has left a clamp, from which the handshake would take a scale too small for a distant peer.
+        (libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, 0),
+    ] {
+        let socket = std::os::fd::AsRawFd::as_raw_fd(&socket.as_fd());
+        #[allow(unsafe_code, reason = "neither rustix nor socket2 has these options")]
+        // SAFETY: the socket is open, and the call reads only the four bytes of `value`.
+        unsafe {
+            libc::setsockopt(socket, level, option, (&raw const value).cast(), 4)
+        };
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]
