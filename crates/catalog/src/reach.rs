@@ -2,6 +2,7 @@
 //! that were never committed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
 use futures::TryStreamExt;
 use tessera_chunking::Sha256;
@@ -44,7 +45,7 @@ impl Reached {
 #[tessera_runtime::boxed]
 impl Catalog {
     /// Adds what these refs reach, and also returns the files that are new. It reads nothing twice.
-    pub async fn reach(
+    pub(crate) async fn reach(
         &self,
         repository: RepositoryId,
         refs: &[(RefName, Head)],
@@ -76,6 +77,19 @@ impl Catalog {
             };
             self.tree(repository, tree).visit_unseen(nodes, usize::MAX, add).await?;
         }
+        Ok((reached, new))
+    }
+
+    /// The same with the large files that inline pointers name, since a clone asks for those.
+    pub async fn reach_through_pointers(
+        &self,
+        repository: RepositoryId,
+        refs: &[(RefName, Head)],
+        reached: Reached,
+    ) -> Result<(Reached, Vec<Sha256>)> {
+        let (mut reached, mut new) = self.reach(repository, refs, reached).await?;
+        let large = self.pointed_to_by_inline(repository, take(&mut reached.short)).await?;
+        new.extend(large.into_iter().filter(|it| reached.files.insert(*it)));
         Ok((reached, new))
     }
 

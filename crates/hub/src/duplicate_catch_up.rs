@@ -55,8 +55,9 @@ impl PendingCopy<'_> {
         let (Hub { store, catalog, .. }, source) = (self.hub, self.source);
         let (refs, purged) = catalog.refs_and_purged_files(source).await?;
         fault::gate("duplicate-catching-up").await;
-        let (reached, new) =
-            catalog.reach(source, &refs.heads, take(&mut progress.reached)).await?;
+        let (reached, new) = catalog
+            .reach_through_pointers(source, &refs.heads, take(&mut progress.reached))
+            .await?;
         progress.reached = reached;
         progress.lacking.extend(new);
         let wanted =

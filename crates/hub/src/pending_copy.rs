@@ -48,7 +48,8 @@ impl<'a> PendingCopy<'a> {
         if takes_all {
             return Ok((hold(|| catalog.list_commits(source)).await?, None));
         }
-        let (reached, _) = hold(|| catalog.reach(source, &refs.heads, Reached::default())).await?;
+        let reach = || catalog.reach_through_pointers(source, &refs.heads, Reached::default());
+        let (reached, _) = hold(reach).await?;
         let objects = Objects { catalog, store: &self.hub.store, repository: source };
         repeat(|| async { Ok(objects.mend_for_copy(&reached.files).await?) }).await?;
         Ok((reached.commits(source), Some(reached.files)))

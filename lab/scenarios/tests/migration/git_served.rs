@@ -607,3 +607,27 @@ async fn a_pull_writes_none_of_gits_own_files() -> Result<()> {
     ensure!(clone.run("git pull -q --ff-only; git rev-parse HEAD").await? == deleted);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_readers_duplicate_has_the_weights_that_an_inline_pointer_names() -> Result<()> {
+    let (mut world, _liar) = crate::git::world_with_git(Default::default()).await?;
+    let (clone, oid) = (Checkout::of(&world, ID, ADA).await?, Sha256::of(&weights(7)).to_string());
+    // The hub takes this version for an inline file, and git-lfs for a pointer.
+    let (version, size) = ("https://hawser.github.com/spec/v1", weights(7).len());
+    let folder = clone.path(&format!(".git/lfs/objects/{}/{}", &oid[..2], &oid[2..4]));
+    std::fs::create_dir_all(&folder)?;
+    std::fs::write(folder.join(&oid), weights(7))?;
+    std::fs::write(
+        clone.path("old.bin"),
+        format!("version {version}\noid sha256:{oid}\nsize {size}\n"),
+    )?;
+    clone.run("git lfs track old.bin; git add .; git commit -qm Old; git push -q").await?;
+    switch_with_the_word(&world).await?;
+    world.turn_off().await?;
+
+    let stranger = world.gateway.operator.create_token("eve").await?;
+    Client::new(&world.gateway.url).token(&stranger).model(ID).duplicate("eve/copy").await?;
+    let copy = Checkout::of(&world, "eve/copy", &stranger).await?;
+    ensure!(std::fs::read(copy.path("old.bin"))? == weights(7));
+    Ok(())
+}
