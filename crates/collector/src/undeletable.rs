@@ -100,12 +100,13 @@ impl Run<'_> {
                 _ => return Ok(()),
             };
             let _turn = self.turn_for_a_record().await;
-            let Some(mut needs) = self.needs_if_readable(&remains.root).await? else {
+            let Some(mut needs) = self.needs_of_removed(&remains.root).await? else {
                 return Ok(());
             };
             if let Some(pack) = only {
                 let manifest = needs.chunks.remove_entry(&pack);
-                if !self.will_sweep_any(&needs.chunks).await? {
+                // With no other chunks, the manifest is in a cell that does not answer.
+                if !needs.chunks.is_empty() && !self.will_sweep_any(&needs.chunks).await? {
                     return Ok(());
                 }
                 needs.chunks = BTreeMap::from_iter(manifest);
@@ -138,7 +139,7 @@ impl Run<'_> {
         if self.options.grace.is_zero() {
             return Ok(false);
         }
-        match self.needs_if_readable(root).await? {
+        match self.needs_of_removed(root).await? {
             Some(needs) => self.will_sweep_any(&needs.chunks).await,
             None => Ok(false),
         }
@@ -157,11 +158,17 @@ impl Run<'_> {
         }))
     }
 
-    async fn needs_if_readable(&self, root: &Root) -> Result<Option<Needs>> {
-        match needs_of(self.store, &root.manifest, self.throttle).await {
-            Err(error) if error.as_failure_of_cell().is_none() => Err(error),
+    /// What a removed file needs, unless its manifest is gone or damaged. While that manifest's cell fails, it is
+    /// known to need only the manifest itself.
+    async fn needs_of_removed(&self, root: &Root) -> Result<Option<Needs>> {
+        match (needs_of(self.store, &root.manifest, self.throttle).await, &root.manifest) {
             // To purge a file whose manifest cannot be read is how an operator gets runs going again.
-            needs => Ok(needs.ok().and_then(Result::ok)),
+            (Err(error), Manifest::Paged(pack)) if error.as_failure_of_cell().is_some() => {
+                let record = self.metadata().get(&PackRecord::key(self.metadata(), pack)).await?;
+                let chunks = record.map(|it| [(*pack, it.value.present)].into());
+                Ok(chunks.map(|chunks| Needs { chunks, ..Needs::default() }))
+            }
+            (needs, _) => Ok(needs?.ok()),
         }
     }
 }

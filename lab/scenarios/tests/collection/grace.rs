@@ -240,3 +240,25 @@ async fn a_capped_run_does_not_take_the_manifest_of_what_it_holds_back() -> Resu
     operator.run(&["undelete", "ada/model"]).await?;
     ensure_file(&model, "main", PATH, &tuned).await
 }
+
+#[tokio::test]
+async fn a_cells_outage_does_not_end_the_undelete_of_what_the_cap_holds_back() -> Result<()> {
+    let cell = S3::start().await?;
+    let (site, _config) = Site::on_cells(&[&cell]).await?;
+    let (operator, purged) = (&site.node.operator, site.model("purged").await?);
+    let deleted = site.model("deleted").await?;
+    let files = (push_scattered(&purged, 1).await?, push_scattered(&deleted, 2).await?);
+    purged.purge(&files.0.0.sha256).await?;
+    deleted.delete().await?;
+    operator.run(&["gc", "run"]).await?;
+
+    let capped = ["gc", "run", "--grace", "1ms", "--max-delete", "1B"];
+    cell.misbehave(|it| it.is_for_pack(Verb::Get).then_some(Fault::Denied));
+    site.exit_code(&capped).await?;
+    ensure!(cell.faults() > 0);
+    cell.behave();
+    operator.run(&["undelete", "ada/purged", &files.0.0.sha256]).await?;
+    operator.run(&["undelete", "ada/deleted"]).await?;
+    ensure_file(&purged, "main", PATH, &files.0.1).await?;
+    ensure_file(&deleted, "main", PATH, &files.1.1).await
+}
