@@ -11,6 +11,6 @@ A mend no longer repeats that half minute three times, and a retirement can ask 
 
 **Test.** `an_object_that_has_rotted_on_minio_is_unreadable_wherever_the_rot_lies`, on a real MinIO, and `only_failures_that_may_be_of_one_object_are_signs`.
 
-**What remains.** A check names all the files of such a pack, and a collection cannot compact it until it is healed. Rot in MinIO's own record of an object was not tried. Rot in an entry of the logs still looks like an outage, to a restore too, but a check writes such a copy again if another is sound (`a_check_replaces_a_copy_of_an_entry_that_its_cell_cannot_read`).
+**What remains.** A collection cannot compact such a pack until it is healed. Rot in MinIO's own record of an object was not tried. Rot in an entry of the logs still looks like an outage, to a restore too, but a check writes such a copy again if another is sound (`a_check_replaces_a_copy_of_an_entry_that_its_cell_cannot_read`).
 
 **Cost.** Each judgement takes half a minute.

@@ -120,12 +120,10 @@ impl Store {
             let answer = self.objects().get_whole(object).await;
             // The bucket has made its own attempts, which on S3 take half a minute.
             if let Err(ObjectsError::Unreadable { .. }) = answer {
-                // A disk fails any read that has a bad frame in it, at once, and sends the other chunks.
-                if self.objects().has_volumes(object.cell) {
-                    let mut found = Found::default();
-                    self.gather_singly(&mut found, (&pack, record), object, &unread).await?;
-                    unread = unread.difference(&found.chunks());
-                }
+                // A disk fails only the reads that have a bad frame in them, and MinIO those with a bad MiB.
+                let mut found = Found::default();
+                self.gather_singly(&mut found, (&pack, record), object, &unread).await?;
+                unread = unread.difference(&found.chunks());
                 break;
             }
             let Some(bytes) = if_found(answer)? else { continue };

@@ -172,3 +172,13 @@ async fn a_file_can_be_copied_out_of_a_damaged_pack_if_its_own_chunks_are_sound(
     assert_reads(&store, &copy(&first[..2 * MIB]).await.unwrap(), &first[..2 * MIB]).await;
     assert!(copy(&first).await.is_err());
 }
+
+#[tokio::test]
+async fn only_the_rotten_chunk_is_unreadable_in_a_pack_that_s3_cannot_send_whole() {
+    let (bucket, store) = crate::faulty::on_one_cell(Settings::default());
+    let root = write(&store, repository("a"), &noise(1, 2 * MIB)).await;
+    let tessera_store::Manifest::Inline(page) = &root.manifest else { panic!("it is short") };
+    let (pack, record) = (page.runs()[0].pack, &records::<PackRecord>(&store).await[0]);
+    *bucket.rotten_byte.lock() = Some(MIB as u64);
+    assert_eq!(store.unreadable_chunks(&pack, record).await.unwrap().iter().count(), 1);
+}

@@ -28,6 +28,8 @@ pub(crate) struct Faulty {
     pub(crate) each_get_takes: Mutex<Duration>,
     pub(crate) down_until: Mutex<Option<Instant>>,
     pub(crate) failing: Mutex<Option<String>>,
+    /// No read that has this byte of an object in it succeeds.
+    pub(crate) rotten_byte: Mutex<Option<u64>>,
     /// While it is locked for writing, answers are held back.
     pub(crate) frost: RwLock<()>,
     pub(crate) sent_bytes: AtomicUsize,
@@ -52,6 +54,9 @@ impl Bucket for Faulty {
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         if self.failing.lock().as_deref() == Some(name) {
             return Err(tessera_objects::Error::Unavailable { cause: "an internal error".into() });
+        }
+        if self.rotten_byte.lock().is_some_and(|it| range.contains(&it)) {
+            return Err(tessera_objects::Error::Unreadable { cause: "it has rotted".into() });
         }
         let down_until = *self.down_until.lock();
         if let Some(end) = down_until {
