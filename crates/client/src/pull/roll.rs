@@ -74,13 +74,19 @@ impl Roll {
             // What cannot be copied is fetched.
             io::copy(&mut fullest, &mut own).ok();
         }
-        let age = |path: &Path| path.metadata().ok()?.modified().ok()?.elapsed().ok();
+        self.remove_dead();
+        Ok((own, path))
+    }
+
+    /// Call it just after writing to the roll, whose date then gives the time by the file server's clock.
+    fn remove_dead(&self) {
+        let written = |path: &Path| path.metadata().ok()?.modified().ok();
+        let age = |path| written(&self.path)?.duration_since(written(path)?).ok();
         for dead in
             self.earlier.iter().filter(|it| it.is_orphaned || age(&it.path) > Some(LONGEST_PAUSE))
         {
             fs::remove_file(&dead.path).ok();
         }
-        Ok((own, path))
     }
 
     /// Call it once the target is whole. A pull that was only idle finds its file gone, and verifies that one.
@@ -134,5 +140,20 @@ mod tests {
         let (_, own) = Roll::open(&roll).unwrap().unwrap().add(3).unwrap();
         assert_eq!(fs::read(own).unwrap(), b"more bytes");
         assert_eq!([1, 2].map(|it| partial_beside(&roll, it).exists()), [false, true]);
+    }
+
+    #[test]
+    fn a_pause_is_measured_by_the_file_servers_clock() {
+        let (folder, now) = (tempfile::tempdir().unwrap(), std::time::SystemTime::now());
+        let roll = folder.path().join("roll");
+        fs::write(&roll, "1 elsewhere/7\n2 elsewhere/8\n").unwrap();
+        for (number, pauses) in [(1, 6), (2, 8)] {
+            let file = File::create(partial_beside(&roll, number)).unwrap();
+            file.set_modified(now - LONGEST_PAUSE * pauses).unwrap();
+        }
+        let roll_file = Roll::open(&roll).unwrap().unwrap();
+        roll_file.file.set_modified(now - LONGEST_PAUSE * 6).unwrap();
+        roll_file.remove_dead();
+        assert_eq!([1, 2].map(|it| partial_beside(&roll, it).exists()), [true, false]);
     }
 }
