@@ -10,4 +10,4 @@
 
 **Test:** `only_a_commit_that_adds_a_file_ends_the_wait_of_its_upload` in `lab/scenarios/tests/collection/pruning.rs`.
 
-**What remains:** if two clients upload one file, the first one's commit ends the wait for both. The second is refused, and loses nothing, only if the file is then replaced and pruned before it commits.
+**What remained:** [a second client's upload](prune_takes_a_second_uploaders_file.md) could be taken before it committed.

@@ -10,7 +10,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::pin::pin;
-use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -107,11 +106,6 @@ pub struct Outdated {
     searched_nodes: BTreeSet<NodeId>,
 }
 
-impl Outdated {
-    /// The time that there is to commit or tag a file which has been uploaded again, or has come back.
-    pub const RESPITE: Duration = Duration::from_hours(24);
-}
-
 #[tessera_runtime::boxed]
 impl Catalog {
     /// Where branches stood when they were deleted, squashed or forced.
@@ -145,7 +139,7 @@ impl Catalog {
             if let Some(at) = commit.arrived_at().filter(|_| commit.height > 0) {
                 committed.push((at.min(commit.date), commit.parent, commit.tree));
             }
-            if matches!(commit.arrival, Arrival::Pushed(at) if at.age() < Outdated::RESPITE) {
+            if matches!(commit.arrival, Arrival::Pushed(at) if at.age() < UploadedAgain::RESPITE) {
                 just_pushed.push(commit.head(id));
             }
             commits.insert(id, (commit.head(id), commit.parent, commit.arrived_at()));
@@ -249,19 +243,22 @@ impl Catalog {
         Ok(())
     }
 
-    /// Takes out the files that were lately uploaded again, and that no commit has added since.
+    /// Takes out the files that were lately uploaded again, unless only one client did so and a commit has added them since.
     async fn spare_uploaded(&self, outdated: &mut Outdated) -> Result<()> {
         let Outdated { repository, files, committed, uploaded_before, .. } = outdated;
         let (mut uploads, mut waiting) =
             (self.metadata.scan_all(repository.key::<UploadedAgain>()), BTreeMap::new());
-        while let Some((_, upload)) = uploads.try_next().await? {
+        while let Some((key, upload)) = uploads.try_next().await? {
             let UploadedAgain { sha256, at } = upload.value;
             let is_recent = |file: &OutdatedFile| match file.is_uncommitted() {
                 true => at >= *uploaded_before,
-                false => at.age() < Outdated::RESPITE,
+                false => at.age() < UploadedAgain::RESPITE,
             };
             if files.get(&sha256).is_some_and(is_recent) {
-                waiting.insert(sha256, at);
+                match key == UploadedAgain::further_key(*repository, sha256) {
+                    true => _ = files.remove(&sha256),
+                    false => _ = waiting.insert(sha256, at),
+                }
             }
         }
         let Some(&first) = waiting.values().min() else { return Ok(()) };

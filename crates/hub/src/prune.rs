@@ -162,9 +162,9 @@ impl Hub {
                 let file = outdated.files.remove(sha256).expect("it was listed");
                 absent.extend((root.is_none() && !file.is_uncommitted()).then_some(*sha256));
                 let root = root.filter(|it| !it.inline);
-                if let Some(root) =
-                    root.filter(|it| !has_respite || it.created.age() >= Outdated::RESPITE)
-                {
+                if let Some(root) = root.filter(|it| {
+                    !has_respite || it.created.age() >= tessera_store::UploadedAgain::RESPITE
+                }) {
                     // A legacy pointer may state another size, and fences go by the true one.
                     outdated.files.insert(*sha256, OutdatedFile { size: root.size, ..file });
                 }

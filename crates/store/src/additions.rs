@@ -1,10 +1,11 @@
 //! The records by which a purge or a prune learns that a file is wanted again (`models/prune.pml`).
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
-use tessera_metadata::{Key, MAX_OPERATIONS, Record, Transaction, Version};
+use tessera_metadata::{FormatLevel, Key, MAX_OPERATIONS, Record, Transaction, Version};
 use tessera_runtime::{ErrorKind, Timestamp};
 
 use crate::{FileId, RepositoryId, Result, Root, Store};
@@ -50,6 +51,7 @@ impl FileAdded {
 }
 
 /// The last upload of a large file that its repository had, or had had, already. One that was skipped counts.
+/// One that was skipped within the [respite](Self::RESPITE) of an earlier one has a [key of its own](Self::further_key).
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct UploadedAgain {
     /// The file.
@@ -64,28 +66,55 @@ impl Record for UploadedAgain {
 }
 
 impl UploadedAgain {
+    /// The time that there is to commit or tag a file which has been uploaded again, or has come back.
+    pub const RESPITE: Duration = Duration::from_hours(24);
+
+    /// Where the last upload is that may be a further client's. No commit shows that all of those have committed.
+    pub fn further_key(repository: RepositoryId, sha256: Sha256) -> Key<Self> {
+        Self::key(repository, sha256).with("further")
+    }
+
+    fn key(repository: RepositoryId, sha256: Sha256) -> Key<Self> {
+        repository.key().with(sha256)
+    }
+
     pub(crate) fn note(transaction: &mut Transaction, file: FileId, size: u64) {
-        let FileId { repository, sha256 } = file;
-        transaction.put(&repository.key().with(sha256), &Self { sha256, at: Timestamp::now() });
-        FileAdded::note(transaction, repository, [size].into_iter());
+        Self::note_at(&Self::key(file.repository, file.sha256), transaction, file, size);
+    }
+
+    fn note_at(key: &Key<Self>, transaction: &mut Transaction, file: FileId, size: u64) {
+        transaction.put(key, &Self { sha256: file.sha256, at: Timestamp::now() });
+        FileAdded::note(transaction, file.repository, [size].into_iter());
     }
 }
 
 #[tessera_runtime::boxed]
 impl Store {
     /// Call it before a client is told that it need not upload these files, each with its size and the version of its root.
-    /// Returns `false` if one of the roots has changed, as by a prune.
+    /// Returns `false` if one of the roots has changed, as by a prune, or another client has just been told the same.
     pub async fn note_skipped_uploads(
         &self,
         repository: RepositoryId,
         files: &[(Sha256, u64, Version)],
     ) -> Result<bool> {
-        for batch in files.chunks(MAX_OPERATIONS / 2) {
+        for batch in files.chunks((MAX_OPERATIONS - 1) / 2) {
+            let keys = Vec::from_iter(batch.iter().map(|it| UploadedAgain::key(repository, it.0)));
+            let earlier = self.metadata().get_many(&keys).await?;
+            let tells_apart = self.metadata().has_format(FormatLevel::SIX).await?;
             let mut transaction = Transaction::new(repository.partition());
             self.require_alive(&mut transaction, repository);
-            for &(sha256, size, version) in batch {
+            for ((&(sha256, size, version), mut key), earlier) in
+                batch.iter().zip(keys).zip(earlier)
+            {
                 transaction.require(&Root::key(repository, &sha256), Some(version));
-                UploadedAgain::note(&mut transaction, FileId { repository, sha256 }, size);
+                match earlier {
+                    _ if !tells_apart => {}
+                    Some(it) if it.value.at.age() < UploadedAgain::RESPITE => {
+                        key = UploadedAgain::further_key(repository, sha256);
+                    }
+                    earlier => transaction.require(&key, earlier.map(|it| it.version)),
+                }
+                UploadedAgain::note_at(&key, &mut transaction, FileId { repository, sha256 }, size);
             }
             match self.metadata().commit(transaction).await {
                 Ok(outcome) if outcome.is_committed() => {}

@@ -383,3 +383,21 @@ async fn only_a_commit_that_adds_a_file_ends_the_wait_of_its_upload() -> Result<
     site.node.operator.run(&KEEP_ONE).await?;
     Ok(model.commit("main", &[Edit::Large("best.bin", &file)]).await.map(drop)?)
 }
+
+#[tokio::test]
+async fn one_clients_commit_does_not_end_the_wait_of_anothers_upload() -> Result<()> {
+    for clients in [1, 2, 8] {
+        let site = Site::start().await?;
+        let model = site.model("model").await?;
+        let pushed = checkpoints(&model, 2).await?;
+        let skips = (0..clients).map(|_| model.batch_upload(&pushed[0].pointer));
+        ensure!(futures::future::try_join_all(skips).await?.iter().all(Option::is_none));
+        for Pushed { pointer, .. } in &pushed {
+            model.commit("main", &[Edit::Large(PATH, pointer)]).await?;
+        }
+        site.node.operator.run(&KEEP_ONE).await?;
+        let next = model.commit("main", &[Edit::Large("best.bin", &pushed[0].pointer)]).await;
+        assert_eq!(next.is_ok(), clients > 1);
+    }
+    Ok(())
+}
