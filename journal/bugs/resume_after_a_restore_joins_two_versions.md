@@ -12,4 +12,4 @@
 
 **Options.** Refusing every such resume after a restore is sound, but refuses honest ones for ever. Logging each first download in the cells is sound too, but lets anonymous readers fill the logs' five disks.
 
-**Cost, and what is left.** A partial file from before a restore gets a 412, and such a store keeps a second record for each path and token. If the same token, or any stranger for a stranger, downloads the path anew and then resumes an older partial file, the two can still be joined.
+**Cost, and what is left.** A partial file from before a restore gets a 412, and such a store keeps a second record for each path and token. If the same token downloads the path anew and then resumes an older partial file, the two can still be joined. Strangers are [told apart by their addresses](resume_after_a_restore_trusts_a_strangers_start.md).

@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use tessera_catalog::{CommitId, Download, RepositoryName};
 use tessera_http::Extent;
 use tessera_hub::{Caller, Hub, Resolved, hold, leaves_doubt};
-use tessera_runtime::ErrorKind;
+use tessera_runtime::{ErrorKind, Meter};
 
 use super::client::Client;
 use super::cookies::{Jar, Note, set_cookies};
@@ -29,6 +29,8 @@ use crate::request::Target;
 const DIGITS_OF_A_COMMIT: usize = 7;
 /// Git accepts no shorter abbreviation.
 const FEWEST_DIGITS: usize = 4;
+/// Each gets a record for each path, so there must be a limit to what readers can make up.
+const GROUPS_OF_STRANGERS: u64 = 4096;
 
 /// One request at `resolve`, and its answer.
 pub(crate) struct ResolveRequest<'a> {
@@ -154,9 +156,7 @@ impl ResolveRequest<'_> {
             (_, Extent::Closed) => return Ok(Verdict::Serve { cookies: Vec::new() }),
         };
         let is_unconditional_resume = resumes && !self.names_its_version();
-        if self
-            .record(revision, ("tool", &caller.token_id().to_string()), is_unconditional_resume)
-            .await?
+        if self.record(revision, ("tool", &tool_user(caller)), is_unconditional_resume).await?
             || is_unconditional_resume && hub.was_overwritten(caller, name, path, resolved).await?
         {
             return Err(may_mix(tool));
@@ -230,6 +230,17 @@ pub(super) fn movable_name(revision: &str, commit: CommitId) -> Option<String> {
         Some("~".to_owned())
     } else {
         Some(revision.to_owned())
+    }
+}
+
+/// Tells one user of the tools from others: by their token, or else roughly by their address.
+fn tool_user(caller: &Caller) -> String {
+    match Meter::current().filter(|_| caller.is_anonymous()) {
+        Some(meter) => {
+            let address = u64::from_le_bytes(meter.holder().get().to_bytes());
+            format!("stranger {}", address % GROUPS_OF_STRANGERS)
+        }
+        None => caller.token_id().to_string(),
     }
 }
 

@@ -1,5 +1,7 @@
 //! curl resumes a download after a rename or a restore.
 
+use std::net::IpAddr;
+
 use anyhow::{Result, ensure};
 use lab_cluster::Node;
 use lab_driver::Protocol;
@@ -13,7 +15,12 @@ const SIZE: usize = 300_000;
 
 /// The status that curl ends with, after any redirects.
 async fn curl(node: &Node, path: &str, resumes: bool) -> Result<u16> {
-    let mut request = reqwest::Client::new().get(format!("{}/{path}", node.url));
+    curl_from([127, 0, 0, 1], node, path, resumes).await
+}
+
+async fn curl_from(address: [u8; 4], node: &Node, path: &str, resumes: bool) -> Result<u16> {
+    let client = reqwest::Client::builder().local_address(IpAddr::from(address)).build()?;
+    let mut request = client.get(format!("{}/{path}", node.url));
     if resumes {
         request = request.header(RANGE, "bytes=1000-");
     }
@@ -60,6 +67,7 @@ async fn after_a_restore_only_a_download_that_began_since_is_resumed() -> Result
     let node = new.start().await?;
     for _ in 0..2 {
         assert_eq!(curl(&node, URL, true).await?, 412);
+        assert_eq!(curl_from([127, 0, 0, 2], &node, URL, false).await?, 200);
     }
     assert_eq!(curl(&node, URL, false).await?, 200);
     assert_eq!(curl(&node, URL, true).await?, 206);
