@@ -55,6 +55,35 @@ impl After {
     }
 }
 
+/// The private repositories of one page that a token's record lets it read, and that the hub does not list to it.
+/// The token may have a limit that no trial has met, or that list may be stale.
+#[derive(Default)]
+struct Omissions {
+    asked: usize,
+    was_refused: bool,
+}
+
+impl Omissions {
+    /// So many are put to the hub. If it allows them all, its lists say nothing of rights.
+    const SAMPLES: usize = 8;
+
+    async fn may_be_read(
+        &mut self,
+        hub: &Hub,
+        caller: &Caller,
+        name: &RepositoryName,
+    ) -> Result<bool> {
+        if !self.was_refused && self.asked < Self::SAMPLES {
+            self.asked += 1;
+            self.was_refused = match hub.open(caller, name, Access::Read).await {
+                Err(refusal) if refusal.is_refusal() => true,
+                opened => opened.map(|_| false)?,
+            };
+        }
+        Ok(!self.was_refused)
+    }
+}
+
 #[tessera_runtime::boxed]
 impl Forwarding {
     /// `None` if the catalog's own list is the one to give.
@@ -160,6 +189,7 @@ impl Forwarding {
     ) -> Result<Option<RepositoryName>> {
         let theirs = page.repositories[passed..].iter().filter(|it| list.filter.finds(&it.name));
         let (theirs, mut own_list) = (Vec::from_iter(theirs.cloned()), None);
+        let mut omissions = Omissions::default();
 
         // The records are read after the list, as the forwarding rule requires.
         let names: Vec<_> = theirs.iter().map(|it| &it.name).collect();
@@ -191,8 +221,7 @@ impl Forwarding {
             let mut is_shown = !summary.private
                 || hub.may_list(caller, &summary.name, origin, switched.as_ref()).await?;
             // Until its switch, the hub decides what its own tokens see.
-            if !is_shown
-                && is_private_there
+            if is_private_there
                 && switched.is_none()
                 && caller.relies_on_legacy_hub(Access::Read, &last.to_string(), origin)
                 && let Some(secret) = caller.secret()
@@ -203,7 +232,8 @@ impl Forwarding {
                         rights.listed_to(secret, list.filter, &page.repositories, is_first);
                     own_list = Some(listed.await?);
                 }
-                is_shown = own_list.as_ref().is_some_and(|it| it.contains(&summary.incarnation));
+                is_shown = own_list.as_ref().is_some_and(|it| it.contains(&summary.incarnation))
+                    || is_shown && omissions.may_be_read(hub, caller, &last).await?;
             }
             if is_shown {
                 items.push(summary);

@@ -190,6 +190,24 @@ async fn a_listing_shows_a_guest_and_a_limited_token_what_the_hub_does() -> Resu
 }
 
 #[tokio::test]
+async fn a_listing_hides_what_a_token_may_not_read_before_its_limit_is_known() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--narrow-tokens=hf_cat:lab/a,hf_cat:lab/c"];
+    let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    let listed = async || {
+        let client = Client::new(&world.gateway.url).token(CAT);
+        anyhow::Ok(texts(&client.list("/api/models").await?.into(), "id"))
+    };
+    world.direct("lab/a").create(true).await?;
+    world.model("lab/a").client().token(CAT).model("lab/a").refs().await?;
+    assert_eq!(listed().await?, ["lab/a"]);
+    for name in ["lab/b", "lab/c"] {
+        world.model(name).create(true).await?;
+    }
+    assert_eq!(listed().await?, ["lab/a", "lab/c"]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn the_first_start_tries_a_hub_that_nothing_has_probed() -> Result<()> {
     let (world, liar) = World::with_liar(Setup::default()).await?;
     world.old_model("ada/model").await?;
