@@ -6,6 +6,6 @@
 
 **Cause.** [A fix for writers](squash_tells_a_writers_git_lfs_that_files_are_missing.md) gave that batch a 401, and git-lfs remembers a 401 for good.
 
-**Fix.** That fix is undone. Each such object gets a 404, whose message tells a writer how to send her token.
+**Fix.** That fix is undone. The 401 now comes from each such object's own URL.
 
-**Test.** `git_lfs_is_told_how_a_writer_gets_a_dropped_file_and_never_asked_for_a_password`.
+**Test.** `git_lfs_gets_a_dropped_file_for_a_writer_and_locks_no_stranger_out`.

@@ -40,10 +40,16 @@ impl Hub {
         }
     }
 
-    /// Whether any of these files is withheld from readers, and so may be there for a writer.
-    pub async fn has_dropped_any(&self, name: &RepositoryName, files: &[Sha256]) -> Result<bool> {
-        let Some(found) = hold(|| self.catalog.lookup(name)).await? else { return Ok(false) };
-        Ok(!hold(|| self.catalog.dropped_among(&found, files)).await?.is_empty())
+    /// Those of these files that are withheld from readers, and so may be there for a writer.
+    pub async fn dropped_among(
+        &self,
+        name: &RepositoryName,
+        files: &[Sha256],
+    ) -> Result<BTreeSet<Sha256>> {
+        let Some(found) = hold(|| self.catalog.lookup(name)).await? else {
+            return Ok(BTreeSet::new());
+        };
+        Ok(hold(|| self.catalog.dropped_among(&found, files)).await?.into_iter().collect())
     }
 
     /// Whether a caller who was admitted to read the repository may write to it too.

@@ -69,9 +69,7 @@ pub enum Error {
     Pruned(String),
     #[error("object {0} is not in this repository")]
     ObjectNotFound(Sha256),
-    #[error(
-        "no branch or tag has object {0}, and only writers get what a squash has dropped: to send your token, run git config lfs.access basic"
-    )]
+    #[error("no branch or tag has object {0}, and only writers get what a squash has dropped")]
     ObjectOnlyForWriters(Sha256),
     #[error("object {sha256} has {stored} bytes, not {claimed}")]
     WrongObjectSize { sha256: Sha256, stored: u64, claimed: u64 },

@@ -83,6 +83,11 @@ impl Steerable {
         }
     }
 
+    /// The same request, which must not be redirected.
+    pub(crate) fn staying(self) -> Self {
+        Self { must_stay: true, ..self }
+    }
+
     /// Starts to read `range` of a ticket's file, unless another gateway is to.
     pub(crate) async fn read(
         &self,

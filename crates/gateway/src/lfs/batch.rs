@@ -1,5 +1,6 @@
 //! The batch API: for each object, where to send or fetch it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::Json;
@@ -193,18 +194,20 @@ async fn answer(
             let (offers, caller) = reader.read(hub, name, offer).await?;
             let lacking = objects.iter().zip(&offers).filter(|(_, offer)| offer.is_none());
             let lacking = Vec::from_iter(lacking.map(|(object, _)| object.sha256));
-            // git-lfs shows its token only after a 401, but then asks even a stranger for a password for good.
             let may_have_a_token = is_git_lfs && caller.is_anonymous() && !lacking.is_empty();
-            let missing = match may_have_a_token && hub.has_dropped_any(name, &lacking).await? {
-                true => HubError::ObjectOnlyForWriters,
-                false => HubError::ObjectNotFound,
+            let dropped = match may_have_a_token {
+                true => hub.dropped_among(name, &lacking).await?,
+                false => BTreeSet::new(),
             };
             let offered = |(object, offer): (Object, Option<(u64, String)>)| match offer {
                 Some((size, ticket)) => {
                     let actions = json!({ "download": action(base.content(&ticket)) });
                     spell(Object { size, ..object }, Ok(Some(actions)))
                 }
-                None => spell(object, Err(missing(object.sha256))),
+                None if dropped.contains(&object.sha256) => {
+                    super::dropped::offer(base, name, object)
+                }
+                None => spell(object, Err(HubError::ObjectNotFound(object.sha256))),
             };
             objects.into_iter().zip(offers).map(offered).collect()
         }
@@ -218,13 +221,7 @@ fn spell(object: Object, actions: Result<Option<Value>, HubError>) -> Value {
         Ok(Some(actions)) => reply["actions"] = actions,
         Ok(None) => {}
         Err(error) => {
-            let code =
-                if matches!(error, HubError::ObjectNotFound(_) | HubError::ObjectOnlyForWriters(_))
-                {
-                    404
-                } else {
-                    422
-                };
+            let code = if matches!(error, HubError::ObjectNotFound(_)) { 404 } else { 422 };
             reply["error"] = json!({ "code": code, "message": error.for_users() });
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use lab_driver::{Client, Edit, Protocol, Repository, Resolved};
 use lab_scenarios::files::{MIB, noise};
-use lab_scenarios::{Kind, RealClient, ensure_file};
+use lab_scenarios::{GitClone, Kind, RealClient, ensure_file};
 use serde_json::{Value, json};
 use tessera_metadata::{Metadata, SqliteEngine};
 use tessera_store::{PurgeKind, Purged};
@@ -255,24 +255,34 @@ fails('pruned', api.create_tag, tag='best', revision=arguments[0], exist_ok=True
 }
 
 #[tokio::test]
-async fn git_lfs_is_told_how_a_writer_gets_a_dropped_file_and_never_asked_for_a_password()
--> Result<()> {
+async fn git_lfs_gets_a_dropped_file_for_a_writer_and_locks_no_stranger_out() -> Result<()> {
     let site = Site::start().await?;
-    let (model, old) = site.model_with("model", &noise(1, MIB)).await?;
-    let new = model.push(Protocol::WholeFile, "main", PATH, noise(2, MIB)).await?.pointer;
+    let (model, _) = site.model_with("model", &noise(1, MIB)).await?;
+    model.push(Protocol::WholeFile, "main", PATH, noise(2, MIB)).await?;
+    let (readers_token, mut clones) = (site.node.operator.create_token("bob").await?, Vec::new());
+    for token in [&site.token, &readers_token, ""] {
+        let clone = GitClone::new(&site.node, "ada/model", token, "").await?;
+        // git-lfs sends a helper's token only when it is asked for one.
+        let helper = format!("!echo username=user; echo password={token}; true");
+        clone.run(&format!("git remote set-url origin {}/ada/model", site.node.url)).await?;
+        if !token.is_empty() {
+            clone.run(&format!("git config credential.helper '{helper}'")).await?;
+        }
+        clone.run("git config lfs.transfer.maxretries 1").await?;
+        clones.push(clone);
+    }
     site.client.post(&model.api("super-squash/main"), &json!({})).await?;
-    model.purge(&new.sha256).await?;
-    for (file, is_dropped) in [(old, true), (new, false)] {
-        let objects = json!([{ "oid": file.sha256, "size": file.size }]);
-        let batch = site
-            .client
-            .anonymous()
-            .request(reqwest::Method::POST, "/ada/model.git/info/lfs/objects/batch");
-        let batch = batch
-            .header("user-agent", "git-lfs/3.6.1")
-            .json(&json!({ "operation": "download", "objects": objects }));
-        let answer = batch.send().await?.error_for_status()?.text().await?;
-        assert_eq!(answer.contains("lfs.access basic"), is_dropped, "{answer}");
+    for (clone, is_writer) in clones.iter().zip([true, false, false]) {
+        let fetch = |commit| {
+            format!("rm -rf .git/lfs/objects; GIT_TERMINAL_PROMPT=0 git lfs fetch origin {commit}")
+        };
+        let fetched = clone.run(&fetch("HEAD~")).await;
+        ensure!(fetched.is_ok() == is_writer, "{fetched:?}");
+        if is_writer {
+            clone.run("git checkout -q HEAD~").await?;
+            ensure!(std::fs::read(clone.path(PATH))? == noise(1, MIB));
+        }
+        clone.run(&fetch("main")).await?;
     }
     Ok(())
 }
