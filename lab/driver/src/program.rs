@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use reqwest::header::ACCEPT;
-use reqwest::{Method, Proxy};
+use reqwest::{Method, Proxy, Response, Url};
 
-use crate::client::connections;
+use crate::client::{connections, send, text};
 use crate::repository::escape;
 use crate::whole_file::ranged;
 use crate::{Client, Error, Protocol, Repository, Resolved, Result};
@@ -14,6 +14,8 @@ use crate::{Client, Error, Protocol, Repository, Resolved, Result};
 const FIRST_TO_ASK_FOR_XET: (u32, u32) = (2, 9);
 /// Until this release, hf_xet sends no user agent in its fetches.
 const FIRST_XET_TO_NAME_ITSELF: (u32, u32) = (1, 3);
+/// As many as the newest release follows.
+const MOST_REDIRECTS: usize = 20;
 
 /// A program, with the first two numbers of its release.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -76,6 +78,28 @@ impl Client {
             _ => self.over(for_hub, named()),
         }
     }
+
+    /// The library's HEAD, which follows relative redirects and no others. A gateway sends one when
+    /// it needs more time than the library would wait.
+    async fn head_as(&self, program: Program, url: &str) -> Result<Response> {
+        let mut url = Url::parse(url).map_err(Error::malformed)?;
+        for _ in 0..=MOST_REDIRECTS {
+            let mut request = self.request(Method::HEAD, url.as_str());
+            if program.asks_for_xet() {
+                request = request.header(ACCEPT, "application/vnd.xet-fileinfo+json");
+            }
+            let response = send(request).await?;
+            let Some(location) = text(&response, "location") else { return Ok(response) };
+            url = url.join(&location).map_err(|_| {
+                let reason = text(&response, "x-error-message").unwrap_or_default();
+                Error::malformed(format!("resolve led nowhere: {reason}"))
+            })?;
+            if !location.starts_with('/') {
+                return Ok(response);
+            }
+        }
+        Err(Error::malformed("resolve gave too many redirects"))
+    }
 }
 
 impl Repository {
@@ -93,18 +117,13 @@ impl Repository {
         path: &str,
         range: Option<&Range<u64>>,
     ) -> Result<Resolved> {
-        let get = self.resolve_with(Method::GET, revision, path, |request| match range {
-            Some(range) => ranged(request, range),
-            None => request,
-        });
+        let url = self.resolve_url(revision, path);
+        let get = async {
+            let request = self.client.request(Method::GET, &url);
+            Resolved::from_answer(&send(range.into_iter().fold(request, ranged)).await?)
+        };
         let Program::Library { hub, xet } = program else { return get.await };
-        let head = self.resolve_with(Method::HEAD, revision, path, |request| {
-            match program.asks_for_xet() {
-                true => request.header(ACCEPT, "application/vnd.xet-fileinfo+json"),
-                false => request,
-            }
-        });
-        let file = head.await?;
+        let file = Resolved::from_answer(&self.client.head_as(program, &url).await?)?;
         // A release that knows Xet's headers ignores the redirect beside them, even without hf_xet.
         let comes_back = hub >= (0, 30) && xet.is_none() && file.xet.is_some();
         if comes_back { get.await } else { Ok(file) }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, Response};
 use serde::{Deserialize, Serialize};
 
 use crate::client::{link, send, text};
@@ -62,6 +62,24 @@ pub struct Resolved {
     pub xet: Option<(String, String)>,
 }
 
+impl Resolved {
+    pub(crate) fn from_answer(response: &Response) -> Result<Self> {
+        let first = |names: &[&str]| {
+            let value = names.iter().find_map(|name| text(response, name));
+            value.ok_or_else(|| Error::malformed(format!("resolve gave no {}", names[0])))
+        };
+        let location = text(response, "location");
+        Ok(Self {
+            commit: first(&["x-repo-commit"])?,
+            etag: first(&["x-linked-etag", "etag"])?.trim_matches('"').into(),
+            size: first(&["x-linked-size", "content-length"])?.parse().map_err(Error::malformed)?,
+            redirected: location.is_some(),
+            url: location.unwrap_or_else(|| response.url().to_string()),
+            xet: text(response, "x-xet-hash").zip(link(response, "xet-auth")),
+        })
+    }
+}
+
 impl Repository {
     /// Uploads a file and commits it. It goes as a large file, whatever preupload suggests.
     pub async fn push(
@@ -103,33 +121,13 @@ impl Repository {
 
     /// Asks what is at a path.
     pub async fn resolve(&self, revision: &str, path: &str) -> Result<Resolved> {
-        self.resolve_with(Method::HEAD, revision, path, |request| request).await
+        let url = self.resolve_url(revision, path);
+        Resolved::from_answer(&send(self.client.request(Method::HEAD, &url)).await?)
     }
 
-    /// The same, with the headers that `ask` adds.
-    pub(crate) async fn resolve_with(
-        &self,
-        method: Method,
-        revision: &str,
-        path: &str,
-        ask: impl FnOnce(RequestBuilder) -> RequestBuilder,
-    ) -> Result<Resolved> {
+    pub(crate) fn resolve_url(&self, revision: &str, path: &str) -> String {
         let path = path.split('/').map(escape).collect::<Vec<_>>().join("/");
-        let url = format!("{}{}/resolve/{}/{path}", self.client.url, self.web(), escape(revision));
-        let response = send(ask(self.client.request(method, &url))).await?;
-        let first = |names: &[&str]| {
-            let value = names.iter().find_map(|name| text(&response, name));
-            value.ok_or_else(|| Error::malformed(format!("resolve gave no {}", names[0])))
-        };
-        let location = text(&response, "location");
-        Ok(Resolved {
-            commit: first(&["x-repo-commit"])?,
-            etag: first(&["x-linked-etag", "etag"])?.trim_matches('"').into(),
-            size: first(&["x-linked-size", "content-length"])?.parse().map_err(Error::malformed)?,
-            redirected: location.is_some(),
-            url: location.unwrap_or(url),
-            xet: text(&response, "x-xet-hash").zip(link(&response, "xet-auth")),
-        })
+        format!("{}{}/resolve/{}/{path}", self.client.url, self.web(), escape(revision))
     }
 
     /// Downloads a whole file.
