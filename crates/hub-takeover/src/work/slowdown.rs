@@ -36,8 +36,10 @@ const ROUNDS_TO_DRAIN: u32 = 15;
 const QUIET_ROUNDS: u32 = 2;
 /// For how long a time is tolerated. Workers then stand back again, in case that helps by now.
 const TOLERATED_ROUNDS: u32 = 600;
+/// A worker that has just begun ignores a report of this age.
+const OLD_REPORT: Duration = Duration::from_secs(5);
 
-/// When a gateway last found the hub slow. Workers only look whether it has changed.
+/// When a gateway last found the hub slow. Workers look whether it has changed.
 #[derive(Serialize, Deserialize)]
 struct Slowdown(Timestamp);
 
@@ -143,7 +145,10 @@ impl Migration {
             if !is_idle
                 && let Ok(Some(seen)) =
                     self.metadata.glance().get(&Key::<Slowdown>::new(HOME)).await
-                && last_seen.replace(seen.version) != Some(seen.version)
+                && match last_seen.replace(seen.version) {
+                    Some(last) => last != seen.version,
+                    None => seen.value.0.age() < OLD_REPORT,
+                }
             {
                 self.window.shrink();
             }

@@ -130,8 +130,10 @@ pub(super) async fn send(request: RequestBuilder, silence: Duration) -> Result<R
 pub(super) async fn exchange(request: RequestBuilder, silence: Duration) -> Result<Response> {
     let exchange = async move { timeout(silence, request.send()).await };
     let reply = pacing::send(exchange, |outcome| match outcome {
-        Ok(reply) => reply.as_ref().is_ok_and(|it| it.status() == StatusCode::TOO_MANY_REQUESTS),
-        Err(_silence) => true,
+        Ok(Ok(reply)) if reply.status() == StatusCode::TOO_MANY_REQUESTS => pacing::Sign::TooMuch,
+        Ok(Ok(reply)) if !reply.status().is_server_error() => pacing::Sign::Served,
+        Ok(_) => pacing::Sign::Nothing,
+        Err(_silence) => pacing::Sign::TooMuch,
     });
     timed(Phase::Legacy, reply).await.map_err(|_| silent(silence))?.map_err(network)
 }
