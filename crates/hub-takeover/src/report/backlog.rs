@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
@@ -38,22 +39,28 @@ impl Backlog {
         if needs_listing && control.listings_done < control.listings_asked {
             return Ok(Remaining::Work);
         }
-        let is_moving = |job: &Job| is_work(job) && !job.is_blocked() && !awaits_strands(job);
-        Ok(if !self.any_job(selection, is_work).await? {
-            if let Some(error) = self.unmatched(selection, |_| false).await?.pop() {
-                return Err(error);
-            }
-            if control.goals.concern(selection) {
-                Remaining::Nothing
-            } else {
-                Remaining::NotStarted
-            }
-        } else if !self.any_job(selection, is_moving).await?
-            && self.any_job(selection, |job| is_work(job) && job.is_blocked()).await?
-        {
-            Remaining::Blocked
+        let (has_work, has_blocked) = (AtomicBool::new(false), AtomicBool::new(false));
+        let is_moving = |job: &Job| {
+            has_work.fetch_or(is_work(job), Ordering::Relaxed);
+            has_blocked.fetch_or(is_work(job) && job.is_blocked(), Ordering::Relaxed);
+            is_work(job) && !job.is_blocked() && !awaits_strands(job)
+        };
+        if self.any_job(selection, &is_moving).await? {
+            return Ok(Remaining::Work);
+        }
+        if has_blocked.into_inner() {
+            return Ok(Remaining::Blocked);
+        }
+        if has_work.into_inner() {
+            return Ok(Remaining::Work);
+        }
+        if let Some(error) = self.unmatched(selection, |_| false).await?.pop() {
+            return Err(error);
+        }
+        Ok(if control.goals.concern(selection) {
+            Remaining::Nothing
         } else {
-            Remaining::Work
+            Remaining::NotStarted
         })
     }
 
@@ -61,7 +68,7 @@ impl Backlog {
     pub(crate) async fn any_job(
         &self,
         selection: &Selection,
-        wanted: fn(&Job) -> bool,
+        wanted: &(dyn Fn(&Job) -> bool + Sync),
     ) -> Result<bool> {
         // What the keys of these jobs start with, in any partition.
         let mut parts = Vec::from_iter(selection.accounts.iter().map(|it| format!("{it}\0")));
@@ -80,7 +87,7 @@ impl Backlog {
             if try_join_all(looks).await?.contains(&true) {
                 return Ok(true);
             }
-            at_once = self.queue.partitions_at_once().min(at_once * 2);
+            at_once = self.queue.partitions_at_once().min(at_once * 8);
         }
         for part in parts {
             if self.metadata.scan_partitions(part).try_flatten().try_any(is_wanted).await? {

@@ -6,6 +6,7 @@
 use std::future::ready;
 
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use tessera_catalog::{Kind, RepositoryRecord};
 
 use crate::report::backlog::Backlog;
@@ -26,12 +27,15 @@ impl Backlog {
                 unmatched.push(Error::SelectsNothing(account.clone()));
             }
         }
-        for name in &selection.repositories {
-            let alone = Selection { repositories: vec![name.clone()], ..Selection::default() };
-            if !is_listed(&alone)
-                && !self.catalog.lookup(name).await?.is_some_and(|it| existed(&it))
-            {
-                unmatched.push(Error::SelectsNothing(name.to_string()));
+        let names = Vec::from_iter(selection.repositories.iter().filter(|name| {
+            !is_listed(&Selection { repositories: vec![(*name).clone()], ..Selection::default() })
+        }));
+        for names in names.chunks(self.queue.partitions_at_once()) {
+            let found = try_join_all(names.iter().map(|name| self.catalog.lookup(name))).await?;
+            for (name, record) in names.iter().zip(found) {
+                if !record.is_some_and(|it| existed(&it)) {
+                    unmatched.push(Error::SelectsNothing(name.to_string()));
+                }
             }
         }
         Ok(unmatched)

@@ -33,7 +33,7 @@ impl Verifier {
         Ok(control.rounds_listed < control.rounds_asked
             || self
                 .backlog
-                .any_job(&Selection::default(), |job| matches!(job.task, Task::Verify { .. }))
+                .any_job(&Selection::default(), &|job| matches!(job.task, Task::Verify { .. }))
                 .await?)
     }
 

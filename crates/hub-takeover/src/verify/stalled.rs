@@ -61,7 +61,7 @@ impl Verifier {
         let (mut look, mut waiting) = (moving, Vec::new());
         if !self
             .backlog
-            .any_job(&Selection::default(), |job| is_promising(job) && job.is_running())
+            .any_job(&Selection::default(), &|job| is_promising(job) && job.is_running())
             .await?
         {
             let mut turns = BTreeSet::new();

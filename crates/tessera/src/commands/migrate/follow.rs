@@ -131,7 +131,7 @@ async fn warn_of_backup(operator: &Operator, legacy: &str, output: Output) {
 
 /// Short work is noticed soon, and long work is not pestered.
 async fn pause(began: Instant) {
-    sleep((began.elapsed() / 32).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
+    sleep((began.elapsed() / 64).clamp(SHORTEST_POLL, LONGEST_POLL)).await;
 }
 
 async fn ask<T: DeserializeOwned>(
