@@ -87,7 +87,7 @@ impl Link {
         effect: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, Failure> {
         if let Some(log) = &self.world.call_log {
-            let latency = log.note(kind, describe());
+            let latency = log.note(&self.name, kind, describe());
             return Ok(self.exchange(latency / 2, latency / 2, false, String::new(), effect).await);
         }
         self.wait_until_able().await;

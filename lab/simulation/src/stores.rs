@@ -63,7 +63,12 @@ impl Engine for Link {
         let effect = async move { engine.commit(partition, change).await };
         let kind = Kind::Write("commit", writes.last().map_or(&[], |(key, _)| table(key)));
         match self.call(kind, describe, effect).await {
-            Ok(verdict) => verdict,
+            Ok(verdict) => {
+                if let (Ok(Verdict::Conflict), Some(log)) = (&verdict, &self.world.call_log) {
+                    log.note_conflict(describe());
+                }
+                verdict
+            }
             Err(Failure::Unknown) => Ok(Verdict::Unknown),
             Err(refused) => Err(no_metadata(refused)),
         }

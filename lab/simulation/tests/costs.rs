@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use lab_data::{Overlap, Recipe};
 use lab_simulation::costs::{
-    Call, Cost, MIGRATED_FILES, Protocol, Pull, Service, Trips, count_calls,
+    Call, Cost, MIGRATED_FILES, Protocol, Pull, Service, Trips, copy_one_chain, count_calls,
     count_reads_for_new_tokens, count_trials_of_a_new_token, count_trips, count_with_tokens,
-    throughput, time_to_full_speed, time_with_the_last_worker,
+    sharing, throughput, time_to_full_speed, time_with_the_last_worker, trips_of_the_last_look,
 };
 
 #[test]
@@ -149,6 +149,40 @@ fn five_times_the_workers_switch_nearly_five_times_as_much() {
     let (few, many) = (throughput(10), throughput(50));
     assert!(many.switched_each_second >= 0.85 * 5.0 * few.switched_each_second, "{few:?} {many:?}");
     assert!(many.commits <= 15.0, "{many:?}");
+}
+
+#[test]
+fn workers_seldom_race_for_jobs_and_notices_however_slow_the_metadata_is() {
+    for (latency, most_conflicts) in [(8, 1.2), (200, 3.0)] {
+        let shared = sharing(275, Duration::from_millis(latency));
+        println!("{latency} ms: {shared:?}");
+        let conflicts = shared.conflicts_of_notices + shared.conflicts_of_jobs;
+        assert!(conflicts <= most_conflicts, "{shared:?}");
+    }
+}
+
+#[test]
+fn no_worker_is_idle_while_others_copy_several_files() {
+    let shared = sharing(100, Duration::from_millis(8));
+    assert_eq!(shared.workers_by_files[0], 0, "{shared:?}");
+}
+
+#[test]
+fn workers_share_a_chain_of_versions_and_store_no_more() {
+    let chain =
+        Recipe { overlap: Overlap::Scattered, shared_percent: 75, ..Recipe::new(1, 4 << 20) };
+    let ((alone, least), (shared, chunks)) =
+        (copy_one_chain(1, 1, chain, 16), copy_one_chain(24, 16, chain, 16));
+    println!("{alone:?} {least} {shared:?} {chunks}");
+    assert_eq!(chunks, least);
+    // The newest, and then one, two, four and eight at once.
+    assert!(shared < alone * 7 / 16, "{alone:?} {shared:?}");
+}
+
+#[test]
+fn the_end_is_seen_in_a_few_trips_however_many_repositories_are_named() {
+    let trips = trips_of_the_last_look(300);
+    assert!(trips <= 15, "{trips}");
 }
 
 #[test]

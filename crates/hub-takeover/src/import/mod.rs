@@ -236,18 +236,32 @@ impl RepositoryImporter {
         files: &Strand,
         bytes_left: u64,
     ) -> Result<()> {
+        let mut transaction = Transaction::new(repository.partition());
+        self.store.require_alive(&mut transaction, repository);
+        self.add_strand(&mut transaction, name, repository, files, bytes_left);
+        if !self.metadata.commit(transaction).await?.is_committed() {
+            return Err(Error::Overtaken);
+        }
+        Ok(self.queue.announce([repository.partition()].into()).await?)
+    }
+
+    /// Makes `transaction` store a strand and queue its task, which must be announced afterwards.
+    pub(crate) fn add_strand(
+        &self,
+        transaction: &mut Transaction,
+        name: &RepositoryName,
+        repository: RepositoryId,
+        files: &Strand,
+        bytes_left: u64,
+    ) -> Task {
         assert!(
             !files.files.is_empty(),
             "a stored strand blocks the switch, so it must hold a file"
         );
         let (name, strand) = (name.clone(), files.id());
-        let mut transaction = Transaction::new(repository.partition());
-        self.store.require_alive(&mut transaction, repository);
+        let task = Task::Strand { name, repository, strand, bytes_left };
         transaction.put(&Strand::key(repository, strand), files);
-        self.queue.enqueue(&mut transaction, Task::Strand { name, repository, strand, bytes_left });
-        if !self.metadata.commit(transaction).await?.is_committed() {
-            return Err(Error::Overtaken);
-        }
-        Ok(self.queue.announce([repository.partition()].into()).await?)
+        self.queue.enqueue(transaction, task.clone());
+        task
     }
 }

@@ -124,6 +124,11 @@ impl<'a> Course<'a> {
         self.left.iter().map(|at| self.files[*at].object.size).sum()
     }
 
+    /// Whether its last file has been tried.
+    pub(crate) fn has_newest(&self) -> bool {
+        !self.left.contains(&(self.files.len() - 1))
+    }
+
     /// How much of what is left lies in one part of the strand.
     pub(crate) fn bytes_in(&self, part: &Strand) -> u64 {
         let left = self.left.iter().map(|at| self.files[*at].object);

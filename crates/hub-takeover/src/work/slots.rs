@@ -56,6 +56,11 @@ impl Slots {
             is_cut_off: false,
         }
     }
+
+    /// Whether most slots for strands are free. While work is plentiful, that lasts only a moment.
+    pub(super) fn are_mostly_free(&self) -> bool {
+        self.strands <= self.slots / SLOTS_PER_SPARE
+    }
 }
 
 impl Capacity<Task> for Slots {
@@ -93,6 +98,10 @@ impl Capacity<Task> for Slots {
 
     fn is_ample(&self) -> bool {
         self.strands.max(self.others) < self.slots && !self.is_cut_off
+    }
+
+    fn long_jobs(&self) -> u32 {
+        self.strands as u32
     }
 
     fn is_only_for_demand(&self) -> bool {

@@ -98,7 +98,7 @@ impl<T: Task> Queue<T> {
         MOST_BOARDS.min(self.metadata.partitions().len() as u16)
     }
 
-    fn workers_per_board(&self) -> u32 {
+    pub(super) fn workers_per_board(&self) -> u32 {
         self.worker_count().div_ceil(self.boards().into())
     }
 

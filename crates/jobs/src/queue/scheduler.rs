@@ -6,7 +6,9 @@
 //! then the account with the fewest jobs running here, and then the longest job.
 //!
 //! The more workers there are, the fewer notices each follows. If all followed a whole page, they
-//! would race for the same jobs and to move the same notices, and keep the metadata store busy.
+//! would race for the same jobs and to move the same notices, and keep the metadata store busy. They would race
+//! most when it is slow, so each then follows fewer still. And while few jobs are waiting, a busy worker
+//! looks less often, so that idle ones find them first (journal/migration-tail.md).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -29,6 +31,10 @@ const SURVEY_LIFETIME: Duration = Duration::from_secs(1);
 /// A worker that has met no work for this long looks less often.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 const IDLE_POLL: Duration = Duration::from_secs(2);
+/// While few jobs are waiting, a worker rests so many more intervals for each long job that it runs.
+const INTERVALS_PER_LONG_JOB: u32 = 3;
+/// All workers together follow a notice about once in the time of so many reads. It takes two to act on it.
+const READS_BETWEEN_FOLLOWERS: u32 = 4;
 
 type Found<T> = (Key<Job<T>>, Versioned<Job<T>>);
 /// A partition's jobs, or those of one subject in it.
@@ -44,6 +50,8 @@ pub trait Capacity<T: Task> {
     fn is_ample(&self) -> bool;
     /// Whether it has a slot only for jobs that users are waiting for.
     fn is_only_for_demand(&self) -> bool;
+    /// How many jobs it runs that keep a processor busy.
+    fn long_jobs(&self) -> u32;
 }
 
 /// Picks one worker's next job.
@@ -65,8 +73,8 @@ pub struct Scheduler<'a, T: Task> {
     expected_at: Instant,
     /// Whether the last survey cleared notices away, behind which there may be others.
     pub is_making_way: bool,
-    /// Whether the last board had less than a page of notices that were due.
-    has_few_notices: bool,
+    /// Whether the last board had less than a page of notices that were due, and they led to as few jobs.
+    are_few_waiting: bool,
 }
 
 impl<'a, T: Task> Scheduler<'a, T> {
@@ -85,7 +93,7 @@ impl<'a, T: Task> Scheduler<'a, T> {
             surveyed_at: Instant::now(),
             expected_at: Instant::now(),
             is_making_way: false,
-            has_few_notices: false,
+            are_few_waiting: false,
         }
     }
 
@@ -99,14 +107,15 @@ impl<'a, T: Task> Scheduler<'a, T> {
         is_working: impl Future<Output = bool>,
     ) -> Option<Found<T>> {
         let fits = |job: &Job<T>| capacity.fits(job);
-        let age = self.surveyed_at.elapsed();
+        let (age, interval) = (self.surveyed_at.elapsed(), self.interval(capacity));
         // A worker that would turn some jobs down looks no more often than an idle one.
-        let is_spent = match capacity.is_ample() {
+        let is_spent = match capacity.is_ample() && interval <= self.handle.poll_interval() {
             true => !self.candidates.iter().any(|(_, job)| fits(&job.value)),
-            false => age >= self.interval(capacity),
+            // A pause may be that much shorter.
+            false => age >= interval * 3 / 4,
         };
         self.is_making_way = false;
-        if is_spent || age > SURVEY_LIFETIME.max(self.interval(capacity)) {
+        if is_spent || age > SURVEY_LIFETIME.max(interval) {
             if let Err(error) = self.survey(capacity, is_working).await {
                 tracing::debug!(%error, "cannot read the board");
             }
@@ -135,6 +144,10 @@ impl<'a, T: Task> Scheduler<'a, T> {
         let queue = self.handle;
         if capacity.is_only_for_demand() {
             queue.slow_poll().min(IDLE_POLL)
+        } else if self.are_few_waiting {
+            // Even if all are busy, each board is read as often as one worker would read it.
+            let intervals = 1 + INTERVALS_PER_LONG_JOB * capacity.long_jobs();
+            (queue.poll_interval() * intervals.min(queue.workers_per_board())).min(IDLE_POLL)
         } else {
             queue.poll_interval()
         }
@@ -147,7 +160,7 @@ impl<'a, T: Task> Scheduler<'a, T> {
 
     /// Whether there seem to be more workers than jobs.
     pub fn is_work_scarce(&self) -> bool {
-        self.has_few_notices && self.candidates.is_empty()
+        self.are_few_waiting && self.candidates.is_empty()
     }
 
     async fn survey(
@@ -200,6 +213,7 @@ impl<'a, T: Task> Scheduler<'a, T> {
                 self.cursors.insert(queue, cursor);
             }
         }
+        self.are_few_waiting &= self.candidates.len() < PAGE_NOTICES;
         let moved =
             join_all(moves.iter().map(|(notice, due)| handle.refile(board, notice, *due))).await;
         self.is_making_way = moved.contains(&true);
@@ -213,11 +227,13 @@ impl<'a, T: Task> Scheduler<'a, T> {
         capacity: &impl Capacity<T>,
     ) -> Result<Vec<Versioned<Notice<T>>>> {
         let is_of_demand = |notice: &Versioned<Notice<T>>| notice.value.in_demand.is_some();
+        let (rested, began) = (self.surveyed_at.elapsed(), Instant::now());
         let mut notices = self.due_notices(board, None).await?;
-        self.has_few_notices = notices.len() < PAGE_NOTICES;
+        let (took, rivals) = (began.elapsed(), self.handle.workers_per_board() - 1);
+        self.are_few_waiting = notices.len() < PAGE_NOTICES;
         if capacity.is_only_for_demand() {
             notices.retain(is_of_demand);
-        } else if !self.has_few_notices {
+        } else if !self.are_few_waiting {
             let next = match self.notice_cursor.take() {
                 Some(cursor) => self.due_notices(board, Some(&cursor.key(board))).await?,
                 None => Vec::new(),
@@ -230,6 +246,18 @@ impl<'a, T: Task> Scheduler<'a, T> {
         }
         notices.sort_by_cached_key(|notice| {
             (!notice.value.is_pressing, !is_of_demand(notice), random::<u32>())
+        });
+        // Each of the board's workers should follow a notice once in this time, and so this one only by chance.
+        let spacing = took * READS_BETWEEN_FOLLOWERS * rivals;
+        // A busy worker does not make up for the looks that it has left out.
+        let usual = if capacity.long_jobs() > 0 { self.handle.poll_interval() } else { IDLE_POLL };
+        let since_last_look = rested.min(usual) + took;
+        // A full page may have any number behind it.
+        let mut follows_one = !self.are_few_waiting;
+        notices.retain(|notice| {
+            std::mem::take(&mut follows_one)
+                || is_of_demand(notice)
+                || spacing.mul_f64(random()) <= since_last_look
         });
         notices.truncate(self.handle.notices_to_follow());
         Ok(notices)

@@ -10,6 +10,7 @@ use lab_scenarios::eventually;
 use lab_scenarios::files::{MIB, next_checkpoint, noise};
 use tokio::time::timeout;
 
+use crate::git::rename;
 use crate::world::{Setup, WEIGHTS, World, counted, ensure_file, texts};
 
 /// With this a short range is relayed, and does not have its gateway read and store the whole file.
@@ -93,6 +94,23 @@ async fn one_repository_is_shared_between_workers_and_all_keep_to_one_limit() ->
     ensure!(world.stage("ada/model").await? == "converting");
     world.migrate(&["resume"]).await?;
     world.wait().await
+}
+
+#[tokio::test]
+async fn a_rename_during_a_copy_leaves_no_job_to_wait_for() -> Result<()> {
+    let world = World::with(Setup { legacy: &["--git"], ..Setup::default() }).await?;
+    world.direct("ada/old").create(false).await?;
+    push_chain(&world, "ada/old", WEIGHTS, 1, 4).await?;
+    world.migrate(&["start", "--rate=100kB/s"]).await?;
+    eventually("its files are being copied", async || {
+        Ok(counted(&world.worker, "copied_bytes").await? > 0)
+    })
+    .await?;
+    ensure!(rename(world.model("ada/old").client(), "ada/old", "ada/new").await == 200);
+    world.migrate(&["rate", "unlimited"]).await?;
+    world.wait().await?;
+    ensure!(world.stage("ada/new").await? == "switched");
+    Ok(())
 }
 
 #[tokio::test]

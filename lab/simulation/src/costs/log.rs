@@ -1,6 +1,7 @@
 //! The calls that nodes have made, each with the time at which it began.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -57,6 +58,7 @@ pub struct Call {
     pub service: Service,
     /// The keys, or the object.
     pub what: String,
+    pub(super) node: Arc<str>,
     began: Instant,
     latency: Duration,
 }
@@ -116,6 +118,8 @@ impl fmt::Display for Cost {
 #[derive(Default)]
 pub(crate) struct CallLog {
     calls: Mutex<Vec<Call>>,
+    /// The commits whose conditions failed.
+    conflicts: Mutex<Vec<String>>,
     request: Mutex<&'static str>,
     /// How much longer than another request to the legacy hub a download takes.
     download_time: Duration,
@@ -124,8 +128,8 @@ pub(crate) struct CallLog {
 }
 
 impl CallLog {
-    pub(super) fn with_downloads_of(download_time: Duration) -> Self {
-        Self { download_time, ..Self::default() }
+    pub(super) fn and_downloads(self, download_time: Duration) -> Self {
+        Self { download_time, ..self }
     }
 
     pub(super) fn with_every_call_taking(latency: Duration) -> Self {
@@ -133,14 +137,24 @@ impl CallLog {
     }
 
     /// Notes a call that begins now, and returns how long it is to take.
-    pub(crate) fn note(&self, kind: Kind<'_>, what: String) -> Duration {
+    pub(crate) fn note(&self, node: &Arc<str>, kind: Kind<'_>, what: String) -> Duration {
         let (request, service) = (*self.request.lock(), Service::of(kind));
         let latency = self.latency.unwrap_or(service.latency());
-        self.calls.lock().push(Call { request, service, what, began: Instant::now(), latency });
+        let (node, began) = (node.clone(), Instant::now());
+        self.calls.lock().push(Call { request, service, what, node, began, latency });
         match kind {
             Kind::Read("download", _) => latency + self.download_time,
             _ => latency,
         }
+    }
+
+    pub(crate) fn note_conflict(&self, what: String) {
+        self.conflicts.lock().push(what);
+    }
+
+    /// How many commits that write to this table have failed.
+    pub(super) fn conflicts_of(&self, table: &str) -> usize {
+        self.conflicts.lock().iter().filter(|what| what.contains(table)).count()
     }
 
     /// Attributes the calls that follow to this request.

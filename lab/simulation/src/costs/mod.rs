@@ -11,6 +11,7 @@
 mod log;
 mod pull;
 mod push;
+mod tail;
 mod tokens;
 mod workers;
 
@@ -31,10 +32,13 @@ pub use self::log::{Call, Cost, Service};
 pub use self::pull::{Pull, Trips, count_trips};
 pub use self::push::Protocol;
 use self::push::push;
+pub use self::tail::{copy_one_chain, trips_of_the_last_look};
 pub use self::tokens::{
     TokenCosts, count_reads_for_new_tokens, count_trials_of_a_new_token, count_with_tokens,
 };
-pub use self::workers::{Throughput, throughput, time_to_full_speed, time_with_the_last_worker};
+pub use self::workers::{
+    Sharing, Throughput, sharing, throughput, time_to_full_speed, time_with_the_last_worker,
+};
 use crate::node::Node;
 use crate::schedule::enter;
 use crate::world::World;

@@ -3,6 +3,7 @@
 //! Calls have their usual times and never queue. So this shows what the workers' own rules allow, and
 //! how many calls the busiest partition would have to answer.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use crate::node::Node;
 use crate::schedule::enter;
 use crate::world::World;
 
+const NOTICES: &str = "migration-notice";
+const JOBS: &str = "migration-job";
 const ACCOUNTS: usize = 30;
 /// Large enough to get a job of its own.
 const LARGE_BYTES: usize = 17 << 20;
@@ -42,14 +45,14 @@ pub struct Throughput {
 /// How long after `migrate start` nine in ten of all places copy a large file. None ever ends.
 pub fn time_to_full_speed(workers: usize) -> Duration {
     let places = workers * Settings::default().jobs;
-    let is_download = |call: &Call| call.what == "legacy download";
     let file = Bytes::from(vec![0; LARGE_BYTES]);
     let run = Run {
         workers,
         workers_before: None,
         repositories: places * 3 / 2,
         file,
-        download_time: PATIENCE * 2,
+        log: CallLog::default().and_downloads(PATIENCE * 2).into(),
+        waking: Duration::ZERO,
     };
     run.until(places * 9 / 10, is_download, |_| {})
 }
@@ -59,8 +62,14 @@ pub fn throughput(workers: usize) -> Throughput {
     let repositories = workers * Settings::default().jobs * WAVES;
     let (file, wanted) = (Bytes::from_static(b"weights"), repositories * 9 / 10);
     let (mut commits, mut reads, mut first_partition) = (0, 0, 0);
-    let run =
-        Run { workers, workers_before: None, repositories, file, download_time: SMALL_FILE_TIME };
+    let run = Run {
+        workers,
+        workers_before: None,
+        repositories,
+        file,
+        log: CallLog::default().and_downloads(SMALL_FILE_TIME).into(),
+        waking: Duration::ZERO,
+    };
     let took = run.until(wanted, is_switch, |call| {
         commits += usize::from(call.service == Service::Commit && !call.is_of_files());
         reads += usize::from(call.service == Service::Read && !call.is_of_files());
@@ -74,6 +83,58 @@ pub fn throughput(workers: usize) -> Throughput {
     }
 }
 
+/// What it took to share out a few large files among many workers. Counts are for each repository.
+#[derive(Debug)]
+pub struct Sharing {
+    /// From `migrate start` until nine in ten files were being copied.
+    pub took: Duration,
+    /// The commits of notices that failed.
+    pub conflicts_of_notices: f64,
+    /// The same of jobs.
+    pub conflicts_of_jobs: f64,
+    /// All commits of both.
+    pub commits: f64,
+    /// All reads of both.
+    pub reads: f64,
+    /// How many workers were copying no file, how many one, and so on.
+    pub workers_by_files: Vec<usize>,
+}
+
+/// Five repositories for two workers, as in the main job, while every call takes `latency`. No copy ever ends.
+pub fn sharing(workers: usize, latency: Duration) -> Sharing {
+    let (repositories, file) = (workers * 5 / 2, Bytes::from(vec![0; LARGE_BYTES]));
+    let log = Arc::new(CallLog::with_every_call_taking(latency).and_downloads(PATIENCE * 2));
+    let (mut commits, mut reads, mut files) = (0, 0, BTreeMap::<_, usize>::new());
+    let run = Run {
+        workers,
+        workers_before: None,
+        repositories,
+        file,
+        log: log.clone(),
+        waking: Duration::from_secs(1),
+    };
+    let took = run.until(repositories * 9 / 10, is_download, |call| {
+        let is_of_queue = [NOTICES, JOBS].iter().any(|table| call.what.contains(table));
+        commits += usize::from(call.service == Service::Commit && is_of_queue);
+        reads += usize::from(call.service == Service::Read && is_of_queue);
+        if is_download(call) {
+            *files.entry(call.node.clone()).or_default() += 1;
+        }
+    });
+    let mut workers_by_files = vec![workers - files.len()];
+    let most = files.values().copied().max().unwrap_or(0);
+    workers_by_files
+        .extend((1..=most).map(|count| files.values().filter(|it| **it == count).count()));
+    let [conflicts_of_notices, conflicts_of_jobs, commits, reads] =
+        [log.conflicts_of(NOTICES), log.conflicts_of(JOBS), commits, reads]
+            .map(|count| count as f64 / repositories as f64);
+    Sharing { took, conflicts_of_notices, conflicts_of_jobs, commits, reads, workers_by_files }
+}
+
+fn is_download(call: &Call) -> bool {
+    call.what == "legacy download"
+}
+
 /// How long one worker takes over a few repositories that were queued when there were a thousand.
 pub fn time_with_the_last_worker() -> Duration {
     let (repositories, file) = (20, Bytes::from_static(b"weights"));
@@ -82,7 +143,8 @@ pub fn time_with_the_last_worker() -> Duration {
         workers_before: Some(1000),
         repositories,
         file,
-        download_time: Duration::ZERO,
+        log: Arc::default(),
+        waking: Duration::ZERO,
     };
     run.until(repositories, is_switch, |_| {})
 }
@@ -98,7 +160,9 @@ struct Run {
     workers_before: Option<usize>,
     repositories: usize,
     file: Bytes,
-    download_time: Duration,
+    log: Arc<CallLog>,
+    /// Workers hear of the order one after another, within this time.
+    waking: Duration,
 }
 
 impl Run {
@@ -110,12 +174,16 @@ impl Run {
         mut watch: impl FnMut(&Call),
     ) -> Duration {
         let (runtime, _simulation) = enter(1, None);
-        let log = Arc::new(CallLog::with_downloads_of(self.download_time));
+        let log = self.log.clone();
         let run = async {
             let workers = self.start(&log).await.expect("there are no faults");
             let began = Instant::now();
-            for worker in workers {
-                tokio::spawn(async move { worker.migration().work().await });
+            for (number, worker) in (0..).zip(workers) {
+                let delay = self.waking * number / self.workers as u32;
+                tokio::spawn(async move {
+                    sleep(delay).await;
+                    worker.migration().work().await
+                });
             }
             let counting = async {
                 let mut count = 0;
@@ -142,7 +210,9 @@ impl Run {
             seed_hashed(&world, &name, [("model.bin".to_owned(), sha256, self.file.clone())])?;
             selection.repositories.extend(self.workers_before.map(|_| name));
         }
-        let workers = Vec::from_iter((0..self.workers).map(|_| Node::start(&world, "worker")));
+        let workers = Vec::from_iter(
+            (0..self.workers).map(|it| Node::start(&world, &format!("worker-{it}"))),
+        );
         workers.iter().for_each(|worker| worker.migration().set_workers(self.workers));
         let operator = Node::start(&world, "operator");
         operator.migration().set_workers(self.workers_before.unwrap_or(self.workers));
