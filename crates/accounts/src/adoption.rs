@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
+use tessera_metadata::FormatLevel;
 use tessera_runtime::Timestamp;
 
 use crate::{Access, Accounts, Limit, Result, Roles, Scope, Token, TokenId, UnverifiedScope};
@@ -40,6 +41,8 @@ pub struct Adoption {
     pub second_looks: SecondLooks,
     /// A digest of the hub's answer from which this record was made, unless an import made it.
     pub identity: Option<Sha256>,
+    /// Tells the key under which that examination stored the token's text. It only spares a read.
+    pub(crate) kept_with: Option<[u8; 4]>,
 }
 
 /// The owners' names under which a token must be checked again, since a salvage may have missed it. Each has
@@ -192,6 +195,7 @@ impl ReportedRights {
             gained_at,
             second_looks,
             identity: self.identity,
+            kept_with: None,
         };
         Token {
             hash,
@@ -255,10 +259,13 @@ impl Accounts {
         if let Some(old) = old.filter(|old| old.adoption.is_some() && old.user != vouched.user) {
             self.carry_limits(&old.user, &vouched.user).await?;
         }
+        let is_marked = vouched.was_tried && self.metadata.has_seen_format(FormatLevel::SIX);
+        let kept_with = self.key_mark().filter(|_| is_marked);
         self.change_token(id, |old| match old {
             Some(old) if old.hash != hash || old.revoked || old.adoption.is_none() => Some(old),
             old => {
                 let mut new = vouched.applied_to(hash, old.as_ref(), unshared.clone());
+                new.adoption.iter_mut().for_each(|it| it.kept_with = kept_with);
                 amend(&mut new, old.as_ref());
                 if vouched.was_tried {
                     new.note_gains(old.as_ref());

@@ -11,8 +11,8 @@ use tessera_runtime::{Stopwatch, Timestamp};
 use tokio::time::Instant;
 
 use crate::caller::{Member, Who};
+use crate::limited_members::Limited;
 use crate::pending_revocations::TokenCheck;
-use crate::role_overrides::Limited;
 use crate::{Accounts, Caller, Result, Token, TokenId};
 
 /// For how long a node may go on trusting a token that was revoked through another node.

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 
-use crate::{Accounts, Caller, Signer, TokenId};
+use crate::{Accounts, Caller, Signer, Token, TokenId};
 
 const PURPOSE: &str = "sealed token";
 const TEXT_PURPOSE: &str = "sealed text";
@@ -73,6 +73,16 @@ impl Accounts {
     pub fn keep(&self, secret: &str) -> Option<StoredToken> {
         let id = TokenId::of(Sha256::of(secret.as_bytes()));
         Some(StoredToken { id, text: cipher(&self.keeping_key?, &id.0, secret.as_bytes()) })
+    }
+
+    /// Whether a token's record says that its text was stored under this node's key.
+    pub fn seems_to_keep(&self, token: &Token) -> bool {
+        let mark = token.adoption.as_ref().and_then(|it| it.kept_with);
+        mark.is_some() && mark == self.key_mark()
+    }
+
+    pub(crate) fn key_mark(&self) -> Option<[u8; 4]> {
+        blake3::derive_key("tessera mark of a key", &self.keeping_key?).first_chunk().copied()
     }
 
     /// The token's text. `None` if this node lacks the operator token under which it was kept.

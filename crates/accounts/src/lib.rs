@@ -15,6 +15,7 @@ mod encrypted_token;
 mod error;
 mod grants;
 mod import;
+mod limited_members;
 mod name_owners;
 mod names;
 mod pending_revocations;

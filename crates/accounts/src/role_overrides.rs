@@ -10,11 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_metadata::{FormatLevel, Key, Record};
 use tessera_runtime::Timestamp;
 
+use crate::limited_members::Limited;
 use crate::{Access, Account, Accounts, Result};
 
 /// The highest access that a user's legacy tokens have in one organisation, and when the operator set it.
@@ -66,7 +66,7 @@ impl RoleOverrides {
     }
 
     /// The organisations in which these overrides, and not just a role in the account, may limit their user.
-    fn organisations(&self) -> impl Iterator<Item = &String> {
+    pub(crate) fn organisations(&self) -> impl Iterator<Item = &String> {
         let lowered = self.latest.iter().filter(|(_, it)| it.most < Some(Access::Write));
         self.removals.iter().chain(lowered.map(|(organisation, _)| organisation))
     }
@@ -79,9 +79,6 @@ impl RoleOverrides {
     }
 }
 
-/// An organisation, and a user whose role there may have an unsettled limit.
-pub(crate) type Limited = (String, String);
-
 #[tessera_runtime::boxed]
 impl Accounts {
     /// Records that the operator has given a user this role in an organisation, or none.
@@ -91,7 +88,7 @@ impl Accounts {
         user: &str,
         role: Option<Access>,
     ) -> Result<()> {
-        self.change_ceiling(&self.rulings_key(user), |rulings| {
+        self.rule((organisation, user), role, |rulings| {
             let latest = rulings.renew(organisation);
             match role {
                 Some(_) => latest.most = role,
@@ -108,12 +105,27 @@ impl Accounts {
         user: &str,
         most: Option<Access>,
     ) -> Result<()> {
-        self.change_ceiling(&self.rulings_key(user), |rulings| {
+        self.rule((organisation, user), most, |rulings| {
             rulings.removals.extend(most.is_none().then(|| organisation.to_owned()));
             let latest = rulings.renew(organisation);
             latest.most = latest.most.min(most);
         })
         .await
+    }
+
+    /// Makes a `change` that leaves a member at `most` this role.
+    async fn rule(
+        &self,
+        (organisation, user): (&str, &str),
+        most: Option<Access>,
+        change: impl Fn(&mut RoleOverrides),
+    ) -> Result<()> {
+        if most == Some(Access::Write) {
+            return self.change_ceiling(&self.rulings_key(user), change).await;
+        }
+        self.index_limit(organisation, user).await?;
+        self.change_ceiling(&self.rulings_key(user), change).await?;
+        self.index_limit(organisation, user).await
     }
 
     /// Ends the limit on a user's role, since the legacy hub gives them no more than it leaves.
@@ -122,7 +134,8 @@ impl Accounts {
             rulings.removals.remove(organisation);
             rulings.latest.remove(organisation);
         })
-        .await
+        .await?;
+        self.unindex_limit(organisation, user).await
     }
 
     /// To be called before a token's record gets a `new` name for its user.
@@ -155,7 +168,7 @@ impl Accounts {
     }
 
     /// Whether the legacy hub may give some member more than a limit leaves them, in an organisation that
-    /// `is_meant`. Only the first call reads every partition.
+    /// `is_meant`. While there is no limit, only a node's first call reads anything.
     pub async fn has_unsettled_limit(&self, is_meant: impl Fn(&str) -> bool) -> Result<bool> {
         let ((is_final, all), cache) = (self.possibly_limited().await?, &self.recent.limited);
         let mut has_any = false;
@@ -178,18 +191,9 @@ impl Accounts {
         let is_final = self.metadata.has_format(FormatLevel::FIVE).await?;
         let read = || {
             let accounts = self.clone();
-            async move { accounts.all_limited().await }
+            async move { accounts.all_limited().await.map(Arc::from) }
         };
         Ok((is_final, self.recent.limited.get_or_load(&is_final, read).await?))
-    }
-
-    async fn all_limited(&self) -> Result<Arc<[Limited]>> {
-        let (mut all, mut limited) = (self.metadata.scan_table::<RoleOverrides>(), BTreeSet::new());
-        while let Some((key, rulings)) = all.try_next().await? {
-            let user = String::from_utf8_lossy(key.suffix()).into_owned();
-            limited.extend(rulings.value.organisations().map(|it| (it.clone(), user.clone())));
-        }
-        Ok(limited.into_iter().collect())
     }
 
     async fn limits_of(&self, user: &str) -> Result<Limits> {

@@ -6,13 +6,14 @@
 //!
 //! | Question | Files |
 //! |---|---|
-//! | Whose is a token? | `tokens`, `new_tokens`, `read_budget`, `stored_tokens`, `name_conflicts`, `earlier_tokens` |
+//! | Whose is a token? | `tokens`, `new_tokens`, `read_budget`, `stored_tokens`, `name_conflicts`, `witnesses`, `earlier_tokens` |
 //! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations`, `rechecks`, `own_lists` |
-//! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `unsupported_scopes` |
+//! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `due_trials`, `roster`, `unsupported_scopes` |
 //! | Has it ended? | `revocations`, `revalidation`, `suspect_refusals`, `outage` |
 //! | May the operator lower its user's role? | `roles` |
 
 pub(crate) mod confirmations;
+mod due_trials;
 mod earlier_tokens;
 pub(crate) mod first_uses;
 mod late_trials;
@@ -26,12 +27,14 @@ mod rechecks;
 mod revalidation;
 pub(crate) mod revocations;
 pub(crate) mod roles;
+mod roster;
 pub(crate) mod stored_tokens;
 pub(crate) mod suspect_refusals;
 mod sweep;
 pub(crate) mod tokens;
 mod trials;
 pub(crate) mod unsupported_scopes;
+mod witnesses;
 
 use std::sync::Arc;
 

@@ -100,7 +100,7 @@ impl TokenRights {
     }
 
     /// Like [`Self::authenticate`], for a request that may do without rights. A token counts as nobody's if the legacy hub
-    /// would have to be asked about it, and one that no gateway has seen is examined afterwards. Unless it
+    /// would have to be asked about it, and must then go to [`Self::list_if_new`]. Unless it
     /// `may_read` the metadata, so does a legacy token that is not in this node's memory.
     pub(crate) async fn authenticate_if_known(
         &self,
@@ -111,11 +111,7 @@ impl TokenRights {
             true => self.accounts.authenticate(secret).await?,
             false => self.accounts.authenticate_from_memory(secret),
         };
-        let caller = caller.filter(|it| !self.is_due(it));
-        if caller.is_none() && !is_made_here(secret) {
-            self.examine_later(secret);
-        }
-        Ok(caller)
+        Ok(caller.filter(|it| !self.is_due(it)))
     }
 
     async fn authenticate_new_token(
@@ -236,8 +232,8 @@ impl TokenRights {
             vouched.refused_in = refused.map(|(name, _)| name.to_string()).collect();
         }
 
-        let limited = self.accounts.token(id).await?.filter(|token| token.has_unknown_limits());
-        if let Some(adoption) = limited.as_ref().and_then(|token| token.adoption.as_ref())
+        let limited = record.filter(|token| token.has_unknown_limits());
+        if let Some(adoption) = limited.and_then(|token| token.adoption.as_ref())
             && !vouched.is_limited
         {
             let names: Result<Vec<_>, _> =
