@@ -43,6 +43,9 @@ pub struct Adoption {
     pub identity: Option<Sha256>,
     /// Tells the key under which that examination stored the token's text. It only spares a read.
     pub(crate) kept_with: Option<[u8; 4]>,
+    /// Whether the hub has taken single repositories from it, in which it had passed its trials. It is then
+    /// untried in those, which is no doubt but a refusal.
+    pub(crate) has_single_losses: bool,
 }
 
 /// The owners' names under which a token must be checked again, since a salvage may have missed it. Each has
@@ -92,6 +95,9 @@ pub struct ReportedRights {
     pub second_looks: SecondLooks,
     /// See [`Adoption::identity`].
     pub identity: Option<Sha256>,
+    /// Whether the hub has just refused it in a repository where it had passed its trial, and not in the
+    /// owner's others. It must then be tried everywhere again.
+    pub has_lost_one: bool,
 }
 
 impl Adoption {
@@ -196,6 +202,7 @@ impl ReportedRights {
             second_looks,
             identity: self.identity,
             kept_with: None,
+            has_single_losses: self.has_lost_one || before.is_some_and(|it| it.has_single_losses),
         };
         Token {
             hash,
@@ -270,6 +277,9 @@ impl Accounts {
                 if vouched.was_tried {
                     new.note_gains(old.as_ref());
                 }
+                if vouched.has_lost_one {
+                    new.forget_trials();
+                }
                 Some(new)
             }
         })
@@ -280,6 +290,17 @@ impl Accounts {
     /// Records that the legacy hub no longer knows an adopted token.
     pub async fn disown(&self, id: TokenId) -> Result<()> {
         self.change_adoption(id, |adoption| adoption.disowned = true).await
+    }
+
+    /// Records that a token's refusals in these repositories are a limit of the token's own, and no single losses.
+    pub async fn note_limit(&self, id: TokenId, refused_in: &BTreeSet<String>) -> Result<()> {
+        self.change_adoption(id, |adoption| {
+            if adoption.extent == RightsAccuracy::Whole {
+                (adoption.extent, adoption.refused_in) =
+                    (RightsAccuracy::Unknown, refused_in.clone());
+            }
+        })
+        .await
     }
 
     pub(crate) async fn leave_adopted(&self, organisation: &str, user: &str) -> Result<()> {

@@ -25,6 +25,9 @@ pub struct LegacyRights {
     access: Access,
     roles: BTreeMap<String, Option<Access>>,
     is_limited: bool,
+    /// It differs after each loss of single repositories. A record from before one is taken to be limited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_loss: Option<u32>,
 }
 
 impl Token {
@@ -35,7 +38,8 @@ impl Token {
         Some(LegacyRights {
             access: self.scope.access,
             roles,
-            is_limited: self.has_unknown_limits(),
+            is_limited: self.has_unknown_limits() || self.has_single_losses(),
+            last_loss: self.has_single_losses().then(|| self.gains()),
         })
     }
 }
@@ -51,10 +55,17 @@ impl Accounts {
     ) -> Result<()> {
         let narrow = |token: Token| match token.adoption.as_ref().map(|it| it.checked_at) {
             Some(record_checked_at) if record_checked_at < as_of => {
-                let vouched = left.cloned().map(|LegacyRights { access, roles, is_limited }| {
-                    let (user, access) = (token.user.clone(), Some(access));
-                    ReportedRights { user, access, roles, is_limited, ..ReportedRights::default() }
-                });
+                let vouched =
+                    left.cloned().map(|LegacyRights { access, roles, is_limited, .. }| {
+                        let (user, access) = (token.user.clone(), Some(access));
+                        ReportedRights {
+                            user,
+                            access,
+                            roles,
+                            is_limited,
+                            ..ReportedRights::default()
+                        }
+                    });
                 TokenCheck { vouched, record_checked_at }.narrow(token)
             }
             _ => token,

@@ -79,6 +79,20 @@ impl Token {
         (!untried.owners.is_empty() || !untried.repositories.is_empty()).then_some(untried)
     }
 
+    /// Whether the hub has taken single repositories from it. Its no where the token is untried is then a refusal.
+    pub fn has_single_losses(&self) -> bool {
+        self.adoption.as_ref().is_some_and(|it| it.has_single_losses) && self.untried().is_some()
+    }
+
+    /// Makes it untried under all its owners.
+    pub(crate) fn forget_trials(&mut self) {
+        let Some(adoption) = &mut self.adoption else { return };
+        let roles = adoption.roles();
+        let owners = roles.iter().map(|(name, _)| name).chain([&*self.user]);
+        adoption.untried.owners.extend(owners.map(|owner| (owner.to_owned(), None)));
+        adoption.untried.gains = adoption.untried.gains.wrapping_add(1);
+    }
+
     /// The most that it may do in a repository of this owner's that was rescued without grants.
     pub(crate) fn limit_after_rescue(&self, owner: &str) -> Option<Access> {
         let adoption = self.adoption.as_ref().filter(|_| self.needs_trials());
@@ -157,7 +171,10 @@ impl Accounts {
             let mut token = old?;
             let untried = &mut token.adoption.as_mut()?.untried;
             change(untried);
-            (untried.repositories.len() <= MOST_UNTRIED).then_some(token)
+            let (fits, has_losses) =
+                (untried.repositories.len() <= MOST_UNTRIED, token.has_single_losses());
+            token.adoption.as_mut()?.has_single_losses = has_losses;
+            fits.then_some(token)
         });
         Ok(stored.await?.is_some())
     }

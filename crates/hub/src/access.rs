@@ -9,7 +9,7 @@
 
 use futures::TryFutureExt;
 use futures::future::{Either, select};
-use tessera_accounts::{Access, Caller, EncryptedToken, Origin, TokenId};
+use tessera_accounts::{Access, Caller, EncryptedToken, Origin, Token, TokenId};
 use tessera_catalog::{
     Error as CatalogError, Located, Repository, RepositoryName, RepositoryRecord, Snapshot,
 };
@@ -352,8 +352,20 @@ impl Hub {
         }
         let caller = &self.as_of_now_for(caller, Some((name, access))).await?;
         let repository = admit_by_our_rules(caller, name, Some(repository), access)?;
-        let refusal = if is_let_in.is_some() { Error::TokenNotLetIn } else { Error::TokenUntried };
-        (!awaits_trial(caller, &repository, access)).then_some(repository).ok_or(refusal)
+        if !awaits_trial(caller, &repository, access) {
+            return Ok(repository);
+        }
+        match is_let_in {
+            None => Err(Error::TokenUntried),
+            Some(_) if !caller.token().is_some_and(Token::has_single_losses) => {
+                Err(Error::TokenNotLetIn)
+            }
+            Some(_) if access == Access::Read => Err(hidden(caller, name)),
+            // A refusal to write is told only to someone who may read.
+            Some(_) => Box::pin(self.admit_here(caller, name, Some(repository), Access::Read))
+                .await
+                .and(Err(refusal_to_write(caller, name))),
+        }
     }
 
     /// The caller's rights as they are now, if this access rests on a trial and the legacy hub has since refused it.

@@ -9,7 +9,7 @@
 //! | Whose is a token? | `tokens`, `new_tokens`, `read_budget`, `stored_tokens`, `name_conflicts`, `witnesses`, `earlier_tokens` |
 //! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations`, `rechecks`, `own_lists` |
 //! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `due_trials`, `roster`, `unsupported_scopes` |
-//! | Has it ended? | `revocations`, `revalidation`, `suspect_refusals`, `outage` |
+//! | Has it ended? | `revocations`, `revalidation`, `single_losses`, `suspect_refusals`, `outage` |
 //! | May the operator lower its user's role? | `roles` |
 
 pub(crate) mod confirmations;
@@ -28,6 +28,7 @@ mod revalidation;
 pub(crate) mod revocations;
 pub(crate) mod roles;
 mod roster;
+mod single_losses;
 pub(crate) mod stored_tokens;
 pub(crate) mod suspect_refusals;
 mod sweep;

@@ -208,6 +208,10 @@ impl TokenRights {
             tracing::warn!(token = %id, "the released hub refuses a token in its user's own repositories");
             probes.iter_mut().for_each(|(_, probe)| *probe = Probe::default());
         }
+        let has_lost_one = match record {
+            Some(token) => self.discount_single_losses(token, &mut probes[1..]).await?,
+            None => false,
+        };
         let mut roles = BTreeMap::from_iter(probes.iter().map(|(owner, it)| (*owner, it.role)));
         // A token that writes elsewhere is not limited by its user's having only archived repositories.
         if probes[0].1.tried.is_empty()
@@ -217,7 +221,7 @@ impl TokenRights {
         }
         let mut vouched = judge(&identity, &roles);
         heed(Some(&vouched));
-        vouched.was_tried = true;
+        (vouched.was_tried, vouched.has_lost_one) = (true, has_lost_one);
         let mut new_names = Vec::from_iter(probes.iter().map(|(owner, _)| *owner));
         new_names.retain(|name| !record.is_some_and(|it| has_had(it, name)));
         vouched.identity = Some(digest_of(&identity));
