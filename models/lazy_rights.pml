@@ -5,8 +5,12 @@
  * under its owner until a round has tried it on all that has switched. The operator may narrow a token, which
  * is then tried for less, while a gateway still goes by its earlier record.
  *
+ * A round finds what has switched in its owner's swept list (swept_lists.rs). Sweeps enter their repository there from format
+ * level six on, and the first round at that level adds the earlier ones from the catalog.
+ *
  * One repository, and one token that is new at first. The hub may limit it there without saying so, and may
  * lower it once after the sweep. A gateway asks again when its last yes is a lifetime old, and so does `verify`.
+ * A refusal then is either a limit of the token's, or a single loss after which it is tried again (single_losses.rs).
  *
  * Checked: no request gets more than the hub allowed it a lifetime ago. Once `verify` has let the hub go, none is refused
  * for the mark. A duplicate counts as made in Tessera, so the hub is never asked about it. Nobody reads it whom the
@@ -17,7 +21,8 @@
 byte allowed;                    /* by the hub, in this repository */
 byte at_first, lately;           /* the same before it was lowered, and a lifetime ago */
 byte left = WRITE;               /* what an examination after that has left the token */
-bool is_switched, is_marked, hub_is_off, has_copy;
+bool has_lost, is_switched, is_marked, hub_is_off, has_copy;
+bool is_six, is_entered, is_whole;   /* the format level, and the swept list */
 bool is_listed;                  /* under its owner */
 /* The token's record. `known` is the most that it has where it is untried under the owner, and `named` in this
  * repository. An examination that finds a limit has the same effect here as `named`. */
@@ -32,6 +37,7 @@ byte cached, cached_in_copy;     /* what a gateway's copy of that record allows,
 #define GIVEN_IN_COPY (named < READ -> 0 : MIN(rights, known))
 #endif
 #define IS_OLD (lately < at_first)  /* before that, the gateway may go by the trials alone */
+#define ENTER if :: is_six -> is_entered = true :: else fi
 #define READ_RECORD atomic { cached = GIVEN; cached_in_copy = GIVEN_IN_COPY }
 
 proctype worker() {
@@ -47,8 +53,13 @@ proctype sweep() {
 #ifdef BUG_TOKENS_READ_BEFORE_THE_SWITCH
   has_entry = is_listed;
   end: is_marked;
+#elif defined(BUG_ENTERED_AFTER_THE_TOKENS_ARE_READ)
+  end: is_marked;
+  has_entry = is_listed;
+  ENTER;
 #else
   end: is_marked;
+  ENTER;
   has_entry = is_listed;
 #endif
   if
@@ -72,19 +83,32 @@ proctype sweep() {
   is_marked = false
 }
 
-/* An examination lists the token, records its gain, and begins a round. */
-proctype gain(byte to) {
-  byte seen, wanted; bool is_missed;
-#ifndef BUG_LISTED_AFTER_ITS_ROUND
-  is_listed = true;
+proctype upgrade() {
+  is_six = true
+}
+
+/* Whether a round must try the token here. */
+inline find_due() {
+  if
+  :: is_whole -> is_missed = is_entered
+  :: else ->
+#ifdef BUG_LEVEL_READ_AFTER_THE_CATALOG
+     is_missed = is_switched; was_six = is_six;
+#else
+     was_six = is_six; is_missed = is_switched;
 #endif
-#ifdef BUG_CATALOG_READ_FIRST
-  is_missed = is_switched;
+     if
+     :: was_six ->
+#ifndef BUG_EARLIER_SWITCHES_ARE_LEFT_OUT
+        is_entered = is_entered || is_missed;
 #endif
-  end: atomic { rights < to && !hub_is_off -> known = MIN(known, rights); rights = to; gains++; seen = gains; wanted = to };
-#ifndef BUG_CATALOG_READ_FIRST
-  is_missed = is_switched;
-#endif
+        is_whole = true
+     :: else
+     fi
+  fi
+}
+
+inline end_round() {
   atomic {
 #ifdef BUG_ROUND_OUTLIVES_A_GAIN
     seen = gains;
@@ -93,7 +117,38 @@ proctype gain(byte to) {
           if :: is_missed && allowed < wanted -> named = MIN(named, allowed) :: else fi;
           known = WRITE
        :: else
-    fi };
+    fi;
+    seen = 0; wanted = 0; is_missed = false; was_six = false }
+}
+
+/* The round of another token, which may complete the list. */
+proctype stranger() {
+  bool is_missed, was_six;
+  find_due();
+  atomic { is_missed = false; was_six = false }
+}
+
+/* The round that follows a single loss. */
+proctype retrial() {
+  byte seen, wanted; bool is_missed, was_six;
+  end: atomic { has_lost -> seen = gains; wanted = rights; find_due() };
+  end_round()
+}
+
+/* An examination lists the token, records its gain, and begins a round. */
+proctype gain(byte to) {
+  byte seen, wanted; bool is_missed, was_six;
+#ifndef BUG_LISTED_AFTER_ITS_ROUND
+  is_listed = true;
+#endif
+#ifdef BUG_CATALOG_READ_FIRST
+  find_due();
+#endif
+  end: atomic { rights < to && !hub_is_off -> known = MIN(known, rights); rights = to; gains++; seen = gains; wanted = to };
+#ifndef BUG_CATALOG_READ_FIRST
+  find_due();
+#endif
+  end_round();
   is_listed = true
 }
 
@@ -133,7 +188,14 @@ proctype gateway() {
        if
        :: IS_OLD && !hub_is_off && !is_marked && access > allowed ->
 #ifndef BUG_REFUSAL_IS_DROPPED
-          left = allowed; READ_RECORD; access = 0
+          if :: left = allowed
+             :: !has_lost && is_whole -> has_lost = true; gains++;
+#ifndef BUG_SINGLE_LOSS_KEEPS_ITS_TRIALS
+                known = 0
+#endif
+          fi;
+          READ_RECORD;
+          if :: has_lost && cached > allowed -> skip :: else -> access = 0 fi
 #else
           skip
 #endif
@@ -148,5 +210,10 @@ init {
   atomic {
     select(allowed : 0 .. 2);
     at_first = allowed; lately = allowed;
-    run worker(); run sweep(); run sweep(); run gain(READ); run gain(WRITE); run operator(); run hub(); run verify(); run gateway() }
+    run worker(); run sweep(); run gain(WRITE); run verify(); run gateway();
+    /* The three stories together have too many states. */
+    if :: is_six = true; is_whole = true; run sweep(); run gain(READ); run operator()
+       :: is_six = true; is_whole = true; run gain(READ); run operator(); run hub(); run retrial()
+       :: run upgrade(); run stranger(); run sweep(); run hub()
+    fi }
 }

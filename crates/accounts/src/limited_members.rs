@@ -59,7 +59,7 @@ impl Accounts {
             let mut transaction = Transaction::new(key.partition());
             transaction.require(&key, Some(seen.version));
             transaction.delete(&key);
-            drop(self.metadata.commit(transaction).await?);
+            let _ = self.metadata.commit(transaction).await?;
         }
         Ok(())
     }
@@ -88,7 +88,7 @@ impl Accounts {
             for member in batch {
                 transaction.put(&key_of(&member.0, &member.1), &Entry::Member(member.clone()));
             }
-            drop(self.metadata.commit(transaction).await?);
+            let _ = self.metadata.commit(transaction).await?;
         }
         Ok(self.metadata.put(&index(), &Entry::IsWhole).await?)
     }

@@ -75,3 +75,19 @@ async fn a_limit_on_a_user_who_is_not_the_hubs_needs_no_settling() {
     lab.0.remove_member("lab", "carl").await.unwrap();
     assert!(!lab.is_unsettled().await);
 }
+
+#[tokio::test]
+async fn a_node_that_starts_finds_the_limits_from_before_and_after_their_index() {
+    let metadata = Metadata::in_memory(4);
+    let start = || Accounts::new(metadata.clone(), []);
+    let is_unsettled =
+        async |name: &str| start().has_unsettled_limit(|it| it == name).await.unwrap();
+    assert!(!metadata.has_format(tessera_metadata::FormatLevel::SIX).await.unwrap());
+    start().remove_member("lab", "bob").await.unwrap();
+    metadata.raise_format_level().await.unwrap();
+    assert!(!is_unsettled("acme").await);
+    start().remove_member("acme", "cat").await.unwrap();
+    assert!(is_unsettled("lab").await && is_unsettled("acme").await);
+    start().settle_limit("lab", "bob").await.unwrap();
+    assert!(!is_unsettled("lab").await && is_unsettled("acme").await);
+}

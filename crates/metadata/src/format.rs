@@ -75,7 +75,7 @@ impl FormatLevel {
     /// - rules in a `.gitattributes` that has a zero byte, which an older node cannot serve
     /// - the level of each round and verdict of `verify`, and the marks of late commits that await their branch
     /// - the heads that exports were about to send, and the time of the legacy hub's last answer about a token
-    /// - each owner's roster, witness and last noted list, the index of limited members, and a token's marks of its key and of single losses
+    /// - each owner's swept list, landmark and last noted list, the index of limited members, and a token's marks of its key and of single losses
     /// - the start at which each disk was last compared, and the doubts of copies
     pub const SIX: Self = Self(6);
 

@@ -1,6 +1,6 @@
 //! Finds the repositories of one owner on which a token has yet to be tried.
 //!
-//! The owner's roster has them. A repository's own record is read only if its trial shows too little.
+//! The owner's swept list has them. A repository's own record is read only if its trial shows too little.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ use tessera_store::RepositoryId;
 
 use super::TokenRights;
 use crate::Result;
-use crate::rights::roster::{Roster, Swept};
+use crate::rights::swept_lists::{Swept, SweptList};
 
 const READS_AT_ONCE: usize = 16;
 
@@ -23,7 +23,7 @@ pub(super) struct Due {
     /// Whether it has switched and is not deleted. Only then does its trial say anything of the owner's others.
     pub(super) speaks_for_others: bool,
     pub(super) is_deleted: bool,
-    /// Its id in the roster, while the fields above are only what is usual there.
+    /// Its id in the swept list, while the fields above are only what is usual there.
     unread: Option<RepositoryId>,
 }
 
@@ -38,10 +38,10 @@ impl TokenRights {
         let is_all = untried.owners.contains_key(owner);
         let named = untried.repositories.keys().filter_map(|name| name.parse().ok());
         let named = Vec::from_iter(named.filter(|it: &RepositoryName| it.owner() == owner));
-        let roster = Roster::of(&self.metadata, owner).await?;
-        let swept = match &roster {
-            Some(roster) if is_all => roster.all().await?,
-            Some(roster) => Some(roster.among(&named).await?),
+        let list = SweptList::of(&self.metadata, owner).await?;
+        let swept = match &list {
+            Some(list) if is_all => list.all().await?,
+            Some(list) => Some(list.among(&named).await?),
             None => None,
         };
         let is_unfinished = swept.is_none();
@@ -51,14 +51,14 @@ impl TokenRights {
 
         let found = self.catalog.select(owner, usize::MAX, |_| true).await?;
         self.read_budget.spend(found.len());
-        // Most users own nothing, and a roster would spare them no read.
-        let roster = roster.filter(|_| is_unfinished && !found.is_empty());
+        // Most users own nothing, and a swept list would spare them no read.
+        let list = list.filter(|_| is_unfinished && !found.is_empty());
         let (mut found, unswitched): (Vec<_>, Vec<_>) = found
             .iter()
             .map(Repository::for_trials)
             .partition(|it| has_hub_id(it) && is_missed(it));
-        if let Some(roster) = roster
-            && let Err(error) = roster.complete(&found).await
+        if let Some(list) = list
+            && let Err(error) = list.complete(&found).await
             && error.kind() != ErrorKind::Full
         {
             return Err(error);

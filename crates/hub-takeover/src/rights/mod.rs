@@ -6,9 +6,9 @@
 //!
 //! | Question | Files |
 //! |---|---|
-//! | Whose is a token? | `tokens`, `new_tokens`, `read_budget`, `stored_tokens`, `name_conflicts`, `witnesses`, `earlier_tokens` |
+//! | Whose is a token? | `tokens`, `new_tokens`, `read_budget`, `stored_tokens`, `name_conflicts`, `landmarks`, `earlier_tokens` |
 //! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations`, `rechecks`, `own_lists` |
-//! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `due_trials`, `roster`, `unsupported_scopes` |
+//! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `due_trials`, `swept_lists`, `unsupported_scopes` |
 //! | Has it ended? | `revocations`, `revalidation`, `single_losses`, `suspect_refusals`, `outage` |
 //! | May the operator lower its user's role? | `roles` |
 
@@ -16,6 +16,7 @@ pub(crate) mod confirmations;
 mod due_trials;
 mod earlier_tokens;
 pub(crate) mod first_uses;
+mod landmarks;
 mod late_trials;
 pub(crate) mod name_conflicts;
 pub(crate) mod new_tokens;
@@ -27,15 +28,14 @@ mod rechecks;
 mod revalidation;
 pub(crate) mod revocations;
 pub(crate) mod roles;
-mod roster;
 mod single_losses;
 pub(crate) mod stored_tokens;
 pub(crate) mod suspect_refusals;
 mod sweep;
+mod swept_lists;
 pub(crate) mod tokens;
 mod trials;
 pub(crate) mod unsupported_scopes;
-mod witnesses;
 
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! Spaces out a node's background examinations of tokens by the repositories' records that they read.
 //!
-//! An examination reads all of an owner's if that has no roster or no witness yet, as during an upgrade. Unchecked, that
+//! An examination reads all of an owner's if that has no swept list or no landmark yet, as during an upgrade. Unchecked, that
 //! is new tokens times repositories, which in a large store is many times all other reads. The budget only puts that work off: a token
 //! that waits is stored already, and the legacy hub judges each of its requests (`first_uses.rs`).
 

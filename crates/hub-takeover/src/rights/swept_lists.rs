@@ -2,7 +2,7 @@
 //! the ones on which a token that gains rights must be tried, and their own records lie in every partition.
 //!
 //! Invariant: a sweep enters its repository before it reads the tokens, and no entry is ever removed. So once a
-//! roster is whole, whoever records a gain and then reads it finds every repository whose sweep may have missed
+//! swept list is whole, whoever records a gain and then reads it finds every repository whose sweep may have missed
 //! that gain.
 
 use std::collections::BTreeMap;
@@ -28,18 +28,18 @@ enum Entry {
 impl Record for Entry {
     // A repository is entered before it ceases to await its trials.
     const TABLE: &'static str =
-        tessera_metadata::table!("migration-roster", ByField(0, 0), copied_last = 160);
+        tessera_metadata::table!("migration-swept", ByField(0, 0), copied_last = 160);
     const REPEATABLE: bool = true;
 }
 
-/// One owner's roster.
-pub(super) struct Roster<'a> {
+/// One owner's swept list.
+pub(super) struct SweptList<'a> {
     metadata: &'a Metadata,
     prefix: Key<Entry>,
 }
 
 #[tessera_runtime::boxed]
-impl<'a> Roster<'a> {
+impl<'a> SweptList<'a> {
     /// `None` while an older node may sweep, and would enter nothing.
     pub(super) async fn of(metadata: &'a Metadata, owner: &str) -> Result<Option<Self>> {
         let prefix = Key::new(metadata.partition_of(owner.as_bytes())).with(owner).with([0]);
@@ -54,7 +54,7 @@ impl<'a> Roster<'a> {
             for (name, id) in batch {
                 transaction.put(&self.key(&name), &Entry::Swept(name, id));
             }
-            drop(self.metadata.commit(transaction).await?);
+            let _ = self.metadata.commit(transaction).await?;
         }
         Ok(())
     }

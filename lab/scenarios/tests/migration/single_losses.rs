@@ -1,0 +1,112 @@
+//! A member whom the hub shuts out of one switched repository loses that one, and nothing else.
+
+use anyhow::{Result, ensure};
+use lab_cluster::{Liar, Lie, Lying};
+use lab_scenarios::eventually;
+
+use crate::attachment::restart_with;
+use crate::grants::show;
+use crate::restores::{back_up, restore};
+use crate::rights::{ensure_closed, ensure_readable, is_refused, secret, through};
+use crate::withdrawn::CAT;
+use crate::world::{BOB, Setup, World, write_note};
+
+/// Cat has passed his trials in five of `lab`'s repositories, and has then made one in Tessera.
+async fn with_five() -> Result<(World, Liar)> {
+    let legacy =
+        &["--user=cat:hf_cat:lab", "--user=dan:hf_reader:lab", "--reading-members=dan:lab"];
+    let nodes = &["--legacy-token-lifetime=1s", "--legacy-token-grace=1h"];
+    let (world, liar) = World::with_liar(Setup { legacy, nodes, bug: None }).await?;
+    for name in 'a'..='e' {
+        secret(&world, &format!("lab/{name}")).await?;
+    }
+    show(&world, CAT).await?;
+    world.switch_all().await?;
+    through(&world, CAT, "cat/here").create(true).await?;
+    Ok((world, liar))
+}
+
+/// Has the hub treat Cat's token like this `other` in the repositories with these one-letter names.
+fn take(liar: &Liar, names: &'static str, other: &str) -> Lying {
+    let is_taken =
+        move |_: &_, path: &str| names.chars().any(|it| path.contains(&format!("/lab/{it}")));
+    liar.tell(Lie::demoted(CAT, other).only(is_taken))
+}
+
+async fn until_refused(world: &World, id: &str) -> Result<()> {
+    let model = through(world, CAT, id);
+    eventually("he is refused", async || Ok(is_refused(write_note(&model, "mine").await))).await
+}
+
+async fn until_he_writes(world: &World, ids: &[&str]) -> Result<()> {
+    for id in ids {
+        let model = through(world, CAT, id);
+        eventually("he writes", async || Ok(write_note(&model, "mine").await.is_ok())).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn he_keeps_the_others_and_gets_that_one_back_if_the_hub_relents() -> Result<()> {
+    for (other, may_read) in [(BOB, false), ("hf_reader", true)] {
+        let (world, liar) = with_five().await?;
+        let taken = take(&liar, "e", other);
+        until_refused(&world, "lab/e").await?;
+        until_he_writes(&world, &["lab/a", "lab/d", "cat/here"]).await?;
+        through(&world, CAT, "lab/new").create(true).await?;
+        let model = through(&world, CAT, "lab/e");
+        ensure!(is_refused(model.delete().await), "he deletes it");
+        if may_read {
+            ensure_readable(&model).await?
+        } else {
+            ensure_closed(&model).await?
+        }
+        taken.end();
+        until_he_writes(&world, &["lab/e"]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_he_has_lost_stays_lost_without_the_hub_whoever_found_that_out() -> Result<()> {
+    for has_asked in [true, false] {
+        let (mut world, liar) = with_five().await?;
+        let _taken = take(&liar, "de", BOB);
+        if has_asked {
+            until_refused(&world, "lab/e").await?;
+        }
+        world.turn_off().await?;
+        restart_with(&mut world.gateway, None).await?;
+        until_he_writes(&world, &["lab/a", "lab/c", "cat/here"]).await?;
+        for id in ["lab/d", "lab/e"] {
+            ensure_closed(&through(&world, CAT, id)).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_does_not_bring_it_back() -> Result<()> {
+    let (mut world, liar) = with_five().await?;
+    world.migrate(&["verify"]).await?;
+    back_up(&world).await?;
+    let _taken = take(&liar, "e", BOB);
+    world.turn_off().await?;
+    restore(&mut world).await?;
+    ensure_readable(&world.model("lab/e")).await?;
+    ensure_closed(&through(&world, CAT, "lab/e")).await
+}
+
+#[tokio::test]
+async fn a_token_that_is_refused_in_most_of_them_has_a_limit_of_its_own() -> Result<()> {
+    let (world, liar) = with_five().await?;
+    let _taken = take(&liar, "cde", BOB);
+    until_refused(&world, "lab/e").await?;
+    let model = through(&world, CAT, "cat/here");
+    let is_known = async || {
+        let outcome = write_note(&model, "mine").await;
+        ensure!(outcome.is_err(), "he writes in what was made here");
+        Ok(is_refused(outcome))
+    };
+    eventually("its limit is known", is_known).await
+}
