@@ -880,6 +880,7 @@ components:
         objection: { type: [string, "null"] }
         format_level: { type: integer }
         has_disk_key: { type: boolean }
+        machine: { type: [string, "null"] }
         state: { type: string, enum: [live, draining, silent, unready] }
         started_at: { type: integer }
         seen_at: { type: integer }

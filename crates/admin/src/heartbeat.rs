@@ -87,6 +87,9 @@ pub struct Node {
     /// Whether it has a key for the store's own disks.
     #[serde(default, deserialize_with = "or_default")]
     pub has_disk_key: bool,
+    /// The machine whose disks it reads in preference, if downloads may be steered to it.
+    #[serde(default, deserialize_with = "or_default")]
+    pub machine: Option<String>,
 }
 
 /// Reads a field that a heartbeat may end before.
@@ -121,6 +124,7 @@ impl Node {
             unreached: None,
             format_level: FormatLevel::NEWEST,
             has_disk_key: false,
+            machine: None,
         }
     }
 

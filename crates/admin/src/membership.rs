@@ -41,12 +41,15 @@ pub struct Member {
     pub is_ready: bool,
     /// The cells and etcd groups that do not answer it, if it takes part in steering.
     pub unreached: Option<Vec<String>>,
+    /// The machine whose disks it reads in preference, if downloads may be steered to it.
+    #[serde(skip)]
+    pub machine: Option<String>,
 }
 
 impl Member {
     /// `None` if the node is draining or silent.
     pub(crate) fn of(node: &Node) -> Option<Self> {
-        let Node { name, roles, url, direct_url, unreached, state, .. } = node.clone();
+        let Node { name, roles, url, direct_url, unreached, machine, state, .. } = node.clone();
         let is_ready = state == NodeState::Live;
         (is_ready || state == NodeState::Unready).then_some(Self {
             name,
@@ -55,6 +58,7 @@ impl Member {
             direct_url,
             is_ready,
             unreached,
+            machine,
         })
     }
 }
@@ -96,6 +100,19 @@ impl Members {
     pub fn is_small(&self) -> bool {
         self.all.len() <= SMALL_CLUSTER
     }
+
+    /// The members' machines follow the rest, where a release of level five does not look.
+    fn encode(&self) -> Vec<u8> {
+        let machines = Vec::from_iter(self.all.iter().map(|it| &it.machine));
+        postcard::to_stdvec(&(self, machines)).expect("members serialize")
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut members, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        let machines: Vec<_> = postcard::from_bytes(rest).unwrap_or_default();
+        members.all.iter_mut().zip(machines).for_each(|(it, machine)| it.machine = machine);
+        Some(members)
+    }
 }
 
 /// Says which list a partition has. Of two, the greater is the later.
@@ -135,7 +152,7 @@ impl Published {
             return Ok(Self::default());
         };
         let bytes = lz4_flex::block::decompress_size_prepended(&stored.value.0).ok();
-        let members = bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        let members = bytes.and_then(|bytes| Members::decode(&bytes));
         let unreadable = || Error::new(ErrorKind::Corrupt, "the list of nodes cannot be read");
         Ok(Self { edition: edition.value, members: Arc::new(members.ok_or_else(unreadable)?) })
     }
@@ -143,8 +160,7 @@ impl Published {
     /// Writes it to each control partition that has an earlier one. Returns false if the first of
     /// them already had an edition of this number, so that of several publishers only one goes on.
     pub(crate) async fn write(&self, metadata: &Metadata) -> Result<bool> {
-        let bytes = postcard::to_stdvec(&*self.members).expect("members serialize");
-        let stored = StoredMembers(lz4_flex::block::compress_prepend_size(&bytes));
+        let stored = StoredMembers(lz4_flex::block::compress_prepend_size(&self.members.encode()));
         let write = async |partition| {
             let key = Key::<Edition>::new(partition);
             let seen = metadata.glance().get(&key).await?;
@@ -165,5 +181,22 @@ impl Published {
         let _readers_also_visit_the_first =
             timeout(COPY_PATIENCE, join_all(others.map(write))).await;
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_list_has_machines_and_is_shared_with_a_release_that_knows_none() {
+        let members = |machine: Option<&str>| {
+            let node = |name: &str| Node::starting(name.into(), vec![Role::Gateway], None);
+            Members::of(&[node("a"), Node { machine: machine.map(Into::into), ..node("b") }])
+        };
+        let (with, without) = (members(Some("m")), members(None));
+        assert_eq!(Members::decode(&with.encode()), Some(with.clone()));
+        assert_eq!(postcard::from_bytes::<Members>(&with.encode()).unwrap(), without);
+        assert_eq!(Members::decode(&postcard::to_stdvec(&with).unwrap()), Some(without));
     }
 }

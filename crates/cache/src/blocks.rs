@@ -126,7 +126,9 @@ impl BlockCache {
     /// The bytes of a span, in pieces. They have not been verified.
     pub async fn get(&self, span: &Span, is_for_a_crowd: bool) -> Result<Vec<Bytes>, Error> {
         let mut is_shared = is_for_a_crowd || !self.are_downloads_steered();
-        if self.is_bypassed(is_for_a_crowd) {
+        // However large a crowd is, only three machines have the object on their own disks.
+        let is_held_here = async || self.0.objects.holders_of(&span.object).await.include_own;
+        if self.is_bypassed(false) && (!is_for_a_crowd || is_held_here().await) {
             match self.get_unless_crowded(&span.object, span.range.clone()).await {
                 Err(Error::Busy) => is_shared = true,
                 bytes => return Ok(vec![bytes?]),

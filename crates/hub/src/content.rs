@@ -63,16 +63,16 @@ impl Hub {
         Ok(spoiled.is_some() || failed.is_some())
     }
 
-    /// A few of the chunks in `range`, by which to find a gateway that has it cached. There are
-    /// none if the file has no root, or if anything fails.
+    /// A few of the chunks in `range`, each with the machines that hold it, by which to find a gateway
+    /// that has the range at hand. There are none if the file has no root, or if anything fails.
     pub async fn sample_chunks(
         &self,
         ticket: &ContentTicket,
         range: Range<u64>,
-    ) -> Vec<(Hash, u32)> {
+    ) -> Vec<((Hash, u32), Vec<String>)> {
         match self.standing(ticket.repository, ticket.sha256).await {
             Ok(FileLocation::Rooted(root)) => {
-                self.store.sample_chunks(&root, range).await.unwrap_or_default()
+                self.store.sample_with_holders(&root, range).await.unwrap_or_default()
             }
             _ => Vec::new(),
         }

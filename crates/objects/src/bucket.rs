@@ -13,6 +13,15 @@ use crate::{Error, Result, S3Settings};
 /// The bytes of an object, in any number of parts.
 pub type Payload = object_store::PutPayload;
 
+/// The machines whose disks have an object.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Holders {
+    /// Their names.
+    pub machines: Vec<String>,
+    /// Whether this node runs on one of them.
+    pub include_own: bool,
+}
+
 /// A flat set of named objects.
 ///
 /// A name is a relative path whose parts are letters, digits, `-`, `_` and `.`, and do not start
@@ -77,6 +86,11 @@ pub trait Bucket: Send + Sync + 'static {
     /// they pass an `inspection`. Whoever gets no such word must read them itself.
     async fn vouches_for(&self, _name: &str, _bytes: u64, _inspection: Bytes) -> bool {
         false
+    }
+
+    /// Where an object would probably be read from, if it has volumes. Nothing may rest on this.
+    async fn holders_of(&self, _name: &str) -> Holders {
+        Holders::default()
     }
 
     /// The volume for a new object, if it has volumes. A put there may be [`Error::NeedsNewKey`].

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 
-use crate::{Cell, ObjectKey, Objects, Result};
+use crate::{Cell, Holders, ObjectKey, Objects, Result};
 
 /// The folder of the collector's marks, which are large, short-lived and read by ranges.
 pub const TEMPORARY: &str = "marks/";
@@ -55,6 +55,12 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
     /// Whether a cell's bucket [has volumes](crate::Bucket::has_volumes).
     pub fn has_volumes(&self, cell: Cell) -> bool {
         self.open_cell(cell).is_ok_and(|open| open.bucket.has_volumes())
+    }
+
+    /// See [`Bucket::holders_of`](crate::Bucket::holders_of).
+    pub async fn holders_of(&self, key: &ObjectKey) -> Holders {
+        let Ok(cell) = self.open_cell(key.cell) else { return Holders::default() };
+        cell.bucket.holders_of(&key.name).await
     }
 
     /// Whether a put of `key` succeeds only after the cell has itself read the object back.

@@ -1,7 +1,7 @@
 //! How gateways work together, so that their caches and their links add up.
 //!
 //! Where clients can reach gateways directly, a download is [steered](Steering) to one that is idle
-//! and probably has its chunks. Elsewhere, and for content that a crowd wants, each object has one
+//! and has its chunks cached or on its own disks. Elsewhere, and for content that a crowd wants, each object has one
 //! keeper among the gateways, and the others ask it before they ask the object store.
 //!
 //! Nothing depends on either. Nodes may disagree on who keeps what, and a peer that is slow, gone
@@ -26,7 +26,9 @@ use crate::members::Members;
 pub use crate::network::Network;
 pub use crate::processors::promptness_route;
 pub use crate::serve::routes;
-pub use crate::steering::{Choice, Content, Download, FRONT_SHORT_BYTES, Sample, Steering, Zone};
+pub use crate::steering::{
+    Choice, Content, Download, FRONT_SHORT_BYTES, Sample, Sampled, Steering, Zone,
+};
 
 /// What a request for blocks is signed for.
 const PURPOSE: &str = "blocks";
@@ -60,6 +62,8 @@ pub struct Direct {
     pub url: String,
     /// Where it answers probes.
     pub probes: SocketAddr,
+    /// The machine whose disks it reads in preference, unless its release does not say.
+    pub machine: Option<String>,
 }
 
 /// The gateways that one node knows of. Clones share them.

@@ -210,6 +210,21 @@ impl Members {
         chosen.collect()
     }
 
+    /// The `count` gateways that clients can reach and that have the highest `share`, if that is above zero.
+    /// Equals are in the rendezvous order of `content`.
+    pub(crate) fn holders(
+        &self,
+        content: u128,
+        count: usize,
+        share: impl Fn(&Direct) -> u32,
+    ) -> Vec<Arc<Member>> {
+        let all = self.all.read();
+        let shares = all.iter().filter_map(|it| Some((share(it.direct.as_ref()?), it)));
+        let mut holders = Vec::from_iter(shares.filter(|(share, _)| *share > 0));
+        holders.sort_unstable_by_key(|(share, it)| Reverse((*share, score(it.seed, content))));
+        holders.into_iter().take(count).map(|(_, it)| it.clone()).collect()
+    }
+
     /// The peers to ask for a stripe, one after the other. They end where this node's own turn comes.
     pub(crate) fn stripe_keepers(&self, stripe: u128) -> impl Iterator<Item = Arc<Member>> {
         /// The disks send a stripe to so many gateways at most, unless one has found them all down or slow.

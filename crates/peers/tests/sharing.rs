@@ -145,7 +145,7 @@ async fn a_download_that_must_stay_uses_keepers_only_once_others_want_the_same_b
         let peers = Peers::new(&name, signer.clone()).unwrap();
         let steering = Steering::new(peers.clone(), name.clone(), None, |_| false);
         steering.answer_probes(socket, || true, |(), _| {}).unwrap();
-        let direct = Some(Direct { url: name.clone(), probes });
+        let direct = Some(Direct { url: name.clone(), probes, machine: None });
         (Gateway { url: name.clone(), name, direct }, peers, steering)
     });
     all[0].1.update(all.iter().map(|it| it.0.clone()));

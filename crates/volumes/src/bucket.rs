@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use tessera_disk::{Connector, Disk, VolumeId};
 use tessera_metadata::{Key, Metadata, Partition};
-use tessera_objects::{Bucket, Error, Payload, Result, may_start_volume_names, volume_in};
+use tessera_objects::{Bucket, Error, Holders, Payload, Result, may_start_volume_names, volume_in};
 
 use crate::hedge::{Attempts, Hedging};
 use crate::open::OpenVolumes;
@@ -159,6 +159,18 @@ impl Bucket for Volumes {
             async move { disk.inspect(id, name, inspection, may_decline).await }
         };
         self.read_beside(&Attempts::default(), id, name, bytes, inspect).await.is_ok()
+    }
+
+    async fn holders_of(&self, name: &str) -> Holders {
+        let Ok(Some(id)) = volume_of(name) else { return Holders::default() };
+        let Ok(volume) = self.records.volume(id).await else { return Holders::default() };
+        let sound = volume.holders.iter().filter(|it| {
+            volume.record.is_complete_on(it.id)
+                && !it.is_given_up()
+                && !self.records.silent.read().contains(&it.id)
+        });
+        let machines = Vec::from_iter(sound.map(|it| it.record().site.machine.clone()));
+        Holders { include_own: machines.contains(&self.settings.machine), machines }
     }
 
     async fn choose_volume(&self) -> Result<Option<String>> {

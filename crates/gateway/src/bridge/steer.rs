@@ -25,7 +25,8 @@ use crate::compat::client::Client;
 use crate::error::Result;
 
 /// A repository's files have homes for each part of this size. Successive checkpoints keep a tensor
-/// at about the same offset, so they find each other's chunks.
+/// at about the same offset, so they find each other's chunks. A download of at most a stretch, such as
+/// a Xet fetch, goes to the homes of its stretch, so that a popular file lies in many caches.
 const BYTES_PER_HOME: u64 = 256 << 20;
 /// Downloads of one file are a crowd if they start in the same stretch of this size.
 const STRETCH_BYTES: u64 = 16 << 20;
@@ -130,13 +131,15 @@ impl Steerable {
 }
 
 fn content_of(ticket: &ContentTicket, range: &Range<u64>) -> Content {
-    let part = (range.start / BYTES_PER_HOME).to_le_bytes();
+    let bytes = range.end - range.start;
+    let part_bytes = if bytes <= STRETCH_BYTES { STRETCH_BYTES } else { BYTES_PER_HOME };
+    let part = (range.start / part_bytes * (part_bytes / STRETCH_BYTES)).to_le_bytes();
     let similar = Hash::of_chunk(&[&ticket.repository.as_bytes()[..], &part].concat());
     let shorten = |hash: &[u8; 32]| u128::from_le_bytes(*hash.first_chunk().expect("it is longer"));
     Content {
         similar: shorten(similar.as_bytes()),
         file: shorten(&ticket.sha256.0),
         stretch: range.start / STRETCH_BYTES,
-        bytes: range.end - range.start,
+        bytes,
     }
 }

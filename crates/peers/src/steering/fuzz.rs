@@ -19,6 +19,7 @@ use tokio::net::UdpSocket;
 use tokio::time::timeout;
 
 use super::probe::{ANSWER, REQUEST, Round};
+use super::samples::Samples;
 use super::{Content, Steering};
 use crate::{Direct, Peers, SIGNED_FOR};
 
@@ -73,8 +74,9 @@ async fn no_signed_datagram_stops_a_gateway_or_is_believed_beyond_its_bounds() {
     // All datagrams pass through this socket, which records one of each kind.
     let bind = async || UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let (tap, forger) = (bind().await, bind().await);
-    let direct = Direct { url: URL.into(), probes: tap.local_addr().unwrap() };
-    let round = Round::begin(&signer, &[(1, &direct)], CONTENT, &[]).await.unwrap();
+    let direct = Direct { url: URL.into(), probes: tap.local_addr().unwrap(), machine: None };
+    let round =
+        Round::begin(&signer, &[(1, &direct)], CONTENT, &Samples::new(Vec::new())).await.unwrap();
     let (probe, asker) = receive(&tap).await;
     tap.send_to(&probe, target).await.unwrap();
     let (answer, _) = receive(&tap).await;
@@ -99,7 +101,7 @@ async fn no_signed_datagram_stops_a_gateway_or_is_believed_beyond_its_bounds() {
         forger.send_to(forge(&signer, ANSWER, &answer, random).as_bytes(), asker).await.unwrap();
         while let Ok(Ok(heard)) = timeout(Duration::ZERO, round.next_answer()).await {
             assert!(heard.candidate == 1 && heard.load >= 0.0);
-            assert!((0.0..=1.0).contains(&heard.cached_share));
+            assert!((0.0..=1.0).contains(&heard.spared_share));
             round.hand_over((target, &heard), ((), Duration::from_secs(1))).await;
         }
     }

@@ -16,6 +16,7 @@ use tessera_accounts::Signer;
 use tessera_runtime::{Timestamp, random};
 use tokio::net::UdpSocket;
 
+use super::samples::{Held, Samples};
 use super::{Content, Sample, Steering};
 use crate::processors::SAMPLE_INTERVAL;
 use crate::{Direct, SIGNED_FOR};
@@ -37,6 +38,8 @@ enum Request<H> {
         /// Where the download would be sent. A gateway that has inherited a dead one's address, or
         /// that was restarted with another URL, must not vouch for it.
         direct_url: String,
+        /// Those of the samples that are on its machine's disks.
+        held: Held,
     },
     /// What the sender has read about a download that it is redirecting here.
     Handover { knowledge: H, trusted_until: Moment },
@@ -54,8 +57,8 @@ pub(super) struct Answer {
     round: u64,
     pub(super) candidate: usize,
     pub(super) load: f32,
-    /// The share of the samples that it has cached.
-    pub(super) cached_share: f32,
+    /// How much of the work of fetching the samples its cache and its disks spare it.
+    pub(super) spared_share: f32,
     /// How many downloads of the content that was asked about it is serving.
     pub(super) downloads: u32,
     pub(super) sent_at: Moment,
@@ -79,7 +82,7 @@ impl<'a> Round<'a> {
         signer: &'a Signer,
         candidates: &[(usize, &Direct)],
         content: Content,
-        samples: &[Sample],
+        samples: &Samples,
     ) -> io::Result<Self> {
         let addresses = || candidates.iter().map(|(_, direct)| direct.probes.ip());
         let own: IpAddr = match addresses().next() {
@@ -90,9 +93,16 @@ impl<'a> Round<'a> {
         let asked = candidates.iter().map(|(number, _)| *number).collect();
         let round = Self { socket: UdpSocket::bind((own, 0)).await?, signer, id: random(), asked };
         for &(candidate, direct) in candidates {
-            let (direct_url, samples) = (direct.url.clone(), samples.to_vec());
-            let probe =
-                Request::<()>::Probe { round: round.id, candidate, content, samples, direct_url };
+            let (direct_url, held) = (direct.url.clone(), samples.held_by(direct));
+            let samples = samples.chunks.clone();
+            let probe = Request::<()>::Probe {
+                round: round.id,
+                candidate,
+                content,
+                samples,
+                direct_url,
+                held,
+            };
             round.send(&probe, direct.probes).await;
         }
         Ok(round)
@@ -104,7 +114,7 @@ impl<'a> Round<'a> {
             answer.round == self.id
                 && self.asked.contains(&answer.candidate)
                 && answer.load >= 0.0
-                && (0.0..=1.0).contains(&answer.cached_share)
+                && (0.0..=1.0).contains(&answer.spared_share)
         };
         loop {
             let length = self.socket.recv(&mut buffer).await?;
@@ -149,14 +159,14 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
         load.processors.now();
         let Ok((length, sender)) = socket.recv_from(&mut buffer) else { continue };
         match verified::<Request<H>>(signer, REQUEST, &buffer[..length]) {
-            Some(Request::Probe { round, candidate, content, samples, direct_url })
+            Some(Request::Probe { round, candidate, content, samples, direct_url, held })
                 if steering.direct_url.as_deref() == Some(&direct_url) && is_available() =>
             {
                 let ((load, downloads), is_full) = (load.now(content), load.is_full());
                 let sent_at = Moment { process, since_start: started.elapsed() };
-                let cached_share = steering.cached_share(&samples);
+                let spared_share = held.spared_share(&samples, &*steering.has_cached);
                 let answer =
-                    Answer { round, candidate, load, cached_share, downloads, sent_at, is_full };
+                    Answer { round, candidate, load, spared_share, downloads, sent_at, is_full };
                 let text = signer.sign(ANSWER, &answer, Timestamp::now() + SIGNED_FOR);
                 socket.send_to(text.as_bytes(), sender).ok();
             }

@@ -44,6 +44,7 @@ use quick_cache::sync::Cache;
 use tessera_cache::{Expected, MemoryCache};
 use tessera_chunking::Hash;
 use tessera_formats::{Frame, Index, Page};
+use tessera_objects::ObjectKey;
 use tessera_runtime::Loader;
 use tessera_runtime::phase::inherit;
 use tokio::time::Instant;
@@ -68,6 +69,8 @@ use crate::{Error, Manifest, Result, Root, Settings, Store};
 
 /// The most tables that are loaded for a read that may never come.
 const EXPECTED_PACKS: usize = 16;
+/// They take about a megabyte.
+const LIKELY_OBJECTS: usize = 4096;
 
 /// The caches and the fetches in progress that all readers share.
 pub(crate) struct Reading {
@@ -81,6 +84,8 @@ pub(crate) struct Reading {
     read_ahead_bytes: u64,
     pub(crate) indexes: Loader<Hash, Arc<Index>>,
     pub(crate) pages: Loader<(Hash, u32), Arc<Page>>,
+    /// The objects of packs whose downloads this node has only steered.
+    likely_objects: Loader<Hash, ObjectKey>,
 }
 
 impl Reading {
@@ -96,6 +101,7 @@ impl Reading {
             read_ahead_bytes: settings.read_ahead_bytes,
             indexes: Cache::new(descriptions).into(),
             pages: Cache::new(descriptions).into(),
+            likely_objects: Cache::new(LIKELY_OBJECTS).into(),
         }
     }
 }

@@ -97,6 +97,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
         network.drain_delay.max(probes.as_ref().map_or(Duration::ZERO, |_| REDIRECT_TIME));
     let has_disk_key = settings.disks.connector().is_ok();
     let node = Node {
+        machine: direct_url.as_ref().map(|_| own_disks::machine(settings)),
         direct_url,
         has_disk_key,
         ..Node::starting(name.clone(), settings.roles.clone(), gateway_url)

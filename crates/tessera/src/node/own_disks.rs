@@ -35,10 +35,9 @@ pub(crate) struct DiskCell {
 impl OwnDisks {
     pub(super) fn configured(settings: &Settings) -> Self {
         let connector = settings.disks.connector().map_err(|error| format!("{error:#}"));
-        let machine = settings.machine.clone().unwrap_or_else(process::host_name);
         Self {
             connector: connector.map(Arc::new),
-            machine: machine.trim().into(),
+            machine: machine(settings),
             cell: Mutex::default(),
             servers: settings.disks.disk_server.clone(),
             found: Mutex::default(),
@@ -89,6 +88,11 @@ impl OwnDisks {
             self.cell().ok_or_else(|| AdminError::new(ErrorKind::Invalid, problem))?.volumes,
         ))
     }
+}
+
+/// The machine whose disks this node reads in preference.
+pub(super) fn machine(settings: &Settings) -> String {
+    settings.machine.clone().unwrap_or_else(process::host_name).trim().into()
 }
 
 /// Nodes of older releases cannot read disks. A store that has never had a cell has none of those.

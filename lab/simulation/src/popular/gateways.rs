@@ -53,7 +53,8 @@ impl Gateways {
         let signer = Signer::open(metadata).await.unwrap();
         let listed = (0..cluster.gateways).map(|machine| {
             let url = Network::url_of(machine);
-            let direct = Direct { url: url.clone(), probes: ([127, 0, 0, 1], 0).into() };
+            let probes = ([127, 0, 0, 1], 0).into();
+            let direct = Direct { url: url.clone(), probes, machine: Some(machine.to_string()) };
             let direct = (machine >= cluster.fronts).then_some(direct);
             tessera_peers::Gateway { name: url.clone(), url, direct }
         });
