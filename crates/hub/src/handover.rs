@@ -4,6 +4,7 @@
 //! the repository and the token. A deletion or a revocation through the second ends that at once.
 //! A verdict is for one token and one file, which the first gateway would have begun to send.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -45,12 +46,14 @@ impl Hub {
         Some((Handover { file, root, is_public, is_sound, admitted }, left))
     }
 
-    /// Trusts another gateway's [`Self::handover`] for no longer than that gateway would.
-    pub fn accept_handover(&self, handover: Handover, trusted_until: Instant) {
+    /// Trusts another gateway's [`Self::handover`] for no longer than that gateway would, and begins to fetch
+    /// the bytes that its client will want first.
+    pub fn accept_handover(&self, handover: Handover, trusted_until: Instant, wanted: Range<u64>) {
         let (Handover { file, root, is_public, is_sound, admitted }, served) =
             (handover, &self.served);
         let Some(sighting) = served.of_another_gateway(trusted_until) else { return };
         served.accept_root(file, root, sighting);
+        self.prefetch_under(u64::MAX, file, Some(wanted));
         if is_public && served.seen_public(file.repository).is_none() {
             served.saw_public(file.repository, sighting);
         }

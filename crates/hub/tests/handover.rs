@@ -64,7 +64,7 @@ impl Site {
         let ticket = self.front.content_ticket(signed).unwrap();
         self.front.served_root(ticket.repository, ticket.sha256).await.unwrap();
         let (handover, left) = self.front.handover(&ticket).unwrap();
-        self.target.accept_handover(handover, (Instant::now() + left).into_std());
+        self.target.accept_handover(handover, (Instant::now() + left).into_std(), 0..0);
     }
 }
 
@@ -116,7 +116,7 @@ async fn a_holder_whom_the_front_has_not_admitted_gets_no_verdict() {
     assert!(!admits(&site.front, &signed).await);
     site.front.served_root(ticket.repository, ticket.sha256).await.unwrap();
     let (handover, left) = site.front.handover(&ticket).unwrap();
-    site.target.accept_handover(handover, (Instant::now() + left).into_std());
+    site.target.accept_handover(handover, (Instant::now() + left).into_std(), 0..0);
     assert!(!admits(&site.target, &signed).await);
 }
 
@@ -134,5 +134,20 @@ async fn once_damage_has_been_noted_every_gateway_knows_of_it() {
     for hub in gateways {
         hub.served_root(file.repository, file.sha256).await.unwrap();
         assert_eq!(hub.known_damage(file).await.unwrap(), Some(7));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_target_fetches_the_first_bytes_before_their_client_comes() {
+    let site = Site::new().await;
+    let ticket = site.front.content_ticket(&site.ticket(1).await).unwrap();
+    site.front.served_root(ticket.repository, ticket.sha256).await.unwrap();
+    for (wanted, missed_bytes) in
+        [(0..0, 0), (0..ticket.size + 1, 0), (0..ticket.size, ticket.size)]
+    {
+        let (handover, left) = site.front.handover(&ticket).unwrap();
+        site.target.accept_handover(handover, (Instant::now() + left).into_std(), wanted);
+        sleep(MILLISECOND).await;
+        assert_eq!(site.target.store().missed_bytes(), missed_bytes);
     }
 }

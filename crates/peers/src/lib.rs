@@ -40,6 +40,8 @@ const TURN: &str = "x-tessera-turn";
 
 /// A larger cluster's gateways are each asked too seldom to keep a connection open.
 const FIRST_CONNECTIONS: usize = 16;
+/// A front asks each keeper seldom too, but only for short downloads, which cannot spare a round trip.
+const FIRST_CONNECTIONS_OF_A_FRONT: usize = 256;
 
 /// Generous, since clocks differ.
 const SIGNED_FOR: Duration = Duration::from_secs(3600);
@@ -95,7 +97,9 @@ impl Peers {
 
     /// Opens a connection to each of a few peers, so that the first blocks need not wait for one.
     pub async fn connect(&self) {
-        let urls = self.members.some_urls(FIRST_CONNECTIONS);
+        let is_front = self.members.is_front();
+        let count = if is_front { FIRST_CONNECTIONS_OF_A_FRONT } else { FIRST_CONNECTIONS };
+        let urls = self.members.some_urls(count);
         futures::future::join_all(urls.iter().map(|url| self.greet(url))).await;
     }
 

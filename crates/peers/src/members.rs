@@ -184,10 +184,14 @@ impl Members {
         self.is_front.store(true, Ordering::Relaxed);
     }
 
+    pub(crate) fn is_front(&self) -> bool {
+        self.is_front.load(Ordering::Relaxed)
+    }
+
     /// Whether this gateway takes part in steering. For a worker or a front gateway, whether any gateway does.
     pub(crate) fn are_downloads_steered(&self) -> bool {
         let (own, any) = *self.are_direct.read();
-        own.filter(|_| !self.is_front.load(Ordering::Relaxed)).unwrap_or(any)
+        own.filter(|_| !self.is_front()).unwrap_or(any)
     }
 
     /// Of the gateways that clients can reach and that are `wanted`: the first `homes` in the rendezvous order of

@@ -144,12 +144,13 @@ async fn a_download_that_must_stay_uses_keepers_only_once_others_want_the_same_b
         let (name, probes) = (format!("http://{number}"), socket.local_addr().unwrap());
         let peers = Peers::new(&name, signer.clone()).unwrap();
         let steering = Steering::new(peers.clone(), name.clone(), None, |_| false);
-        steering.answer_probes(socket, || true, |(), _| {}).unwrap();
+        steering.answer_probes(socket, || true, |(), _, _| {}).unwrap();
         let direct = Some(Direct { url: name.clone(), probes, machine: None });
         (Gateway { url: name.clone(), name, direct }, peers, steering)
     });
     all[0].1.update(all.iter().map(|it| it.0.clone()));
-    let (here, content) = (&all[0].2, Content { similar: 1, file: 2, stretch: 0, bytes: 16 << 20 });
+    let (here, content) =
+        (&all[0].2, Content { similar: 1, file: 2, stretch: 0, start: 0, bytes: 16 << 20 });
     let begin_elsewhere =
         |content| Vec::from_iter(all[1..].iter().map(|it| it.2.begin(content, false)));
 

@@ -5,12 +5,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use tessera_disk::{Connector, Disk, VolumeId};
 use tessera_metadata::{Key, Metadata, Partition};
 use tessera_objects::{Bucket, Error, Holders, Payload, Result, may_start_volume_names, volume_in};
+use tessera_runtime::random;
+use tokio::time::timeout;
 
+use crate::delays::Delays;
 use crate::hedge::{Attempts, Hedging};
+use crate::link::{LONGEST_PROBE, Link};
 use crate::open::OpenVolumes;
 use crate::own_machine::Allowance;
 use crate::records::Records;
@@ -40,6 +44,7 @@ pub struct Volumes {
     pub(crate) allowance: Arc<Allowance>,
     pub(crate) hedging: Arc<Hedging>,
     pub(crate) settings: Arc<Settings>,
+    pub(crate) delays: Arc<Delays>,
     places: Arc<dyn Bucket>,
 }
 
@@ -59,6 +64,7 @@ impl Volumes {
             allowance: Arc::default(),
             hedging: Arc::default(),
             settings: settings.into(),
+            delays: Arc::default(),
             places,
         }
     }
@@ -67,6 +73,22 @@ impl Volumes {
     pub async fn warm_up(&self) -> Result<()> {
         self.records.read_all().await?;
         self.open.learn(self.records.remembered(), self.settings.epoch);
+        Ok(())
+    }
+
+    /// Opens a connection to each of some disks, which spares the first read there a round trip.
+    pub async fn connect(&self) -> Result<()> {
+        /// Of a thousand disks, one of a volume's three is then connected more often than not.
+        const MOST_DISKS: usize = 256;
+        const AT_ONCE: usize = 8;
+        let mut disks = self.records.disks().await?;
+        disks.retain(|it| it.record().takes_volumes());
+        disks.sort_by_cached_key(|_| random::<u32>());
+        let greet = |link: Arc<Link>| async move {
+            let call = link.call(async |disk| disk.describe().await);
+            let _a_read_tries_again = timeout(LONGEST_PROBE, call).await;
+        };
+        stream::iter(disks).take(MOST_DISKS).for_each_concurrent(AT_ONCE, greet).await;
         Ok(())
     }
 }

@@ -11,12 +11,14 @@
 //! | a write | `write.rs` |
 //! | a read, and what counts as an absence | `read.rs` |
 //! | a read that is slow | `hedge.rs` |
+//! | which machines are slow | `delays.rs` |
 //! | a listing or a deletion | `sweep.rs` |
 //! | what a node remembers of the tables | `records.rs` |
 //! | how it tells a slow disk from a dead one | `link.rs` |
 //! | how it hears of a dead one from others | `silent.rs` |
 
 mod bucket;
+mod delays;
 mod doubts;
 mod hedge;
 mod link;

@@ -192,7 +192,10 @@ impl Volumes {
             let time = match record.site.machine == self.settings.machine {
                 true if holder.usual_read() < PROMPT_OWN_READ => Duration::ZERO,
                 true => holder.expected_read(),
-                false => (holder.expected_read() + holder.time_to_connect()) * OWN_DISK_FACTOR,
+                false => {
+                    let way = holder.time_to_connect() + self.delays.of(&record.site.machine);
+                    (holder.expected_read() + way) * OWN_DISK_FACTOR
+                }
             };
             let is_incomplete = !volume.record.is_complete_on(holder.id);
             ((is_down, is_incomplete), time, random::<u8>(), holder)

@@ -21,15 +21,16 @@ use tessera_store::Form;
 use super::Source;
 use super::read::read_here;
 use crate::Gateway;
+use crate::chunk_api::SEGMENT_BYTES;
 use crate::compat::client::Client;
 use crate::error::Result;
 
 /// A repository's files have homes for each part of this size. Successive checkpoints keep a tensor
-/// at about the same offset, so they find each other's chunks. A download of at most a stretch, such as
-/// a Xet fetch, goes to the homes of its stretch, so that a popular file lies in many caches.
+/// at about the same offset, so they find each other's chunks. A download that is no longer than
+/// a Xet fetch goes to the homes of its stretch, so that a popular file lies in many caches.
 const BYTES_PER_HOME: u64 = 256 << 20;
 /// Downloads of one file are a crowd if they start in the same stretch of this size.
-const STRETCH_BYTES: u64 = 16 << 20;
+const STRETCH_BYTES: u64 = SEGMENT_BYTES;
 /// The queries that mark a request which has been redirected already.
 const STEERED: &str = "steered";
 const STEERED_IN_A_CROWD: &str = "steered=crowd";
@@ -140,6 +141,7 @@ fn content_of(ticket: &ContentTicket, range: &Range<u64>) -> Content {
         similar: shorten(similar.as_bytes()),
         file: shorten(&ticket.sha256.0),
         stretch: range.start / STRETCH_BYTES,
+        start: range.start,
         bytes,
     }
 }

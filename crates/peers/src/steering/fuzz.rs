@@ -25,7 +25,7 @@ use crate::{Direct, Peers, SIGNED_FOR};
 
 const CASES: usize = 2000;
 const URL: &str = "http://target";
-const CONTENT: Content = Content { similar: 1, file: 2, stretch: 3, bytes: 4 };
+const CONTENT: Content = Content { similar: 1, file: 2, stretch: 3, start: 0, bytes: 4 };
 /// Only a gateway that has stopped answering takes this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -68,7 +68,7 @@ async fn no_signed_datagram_stops_a_gateway_or_is_believed_beyond_its_bounds() {
     let (target, (trusts, trusted)) = (socket.local_addr().unwrap(), mpsc::channel());
     let steering =
         Steering::new(Peers::new("target", signer.clone()).unwrap(), URL.into(), None, |_| false);
-    let accept = move |(): (), until| _ = trusts.send(until);
+    let accept = move |(): (), until, _| _ = trusts.send(until);
     steering.answer_probes(socket, || true, accept).unwrap();
 
     // All datagrams pass through this socket, which records one of each kind.
@@ -83,7 +83,7 @@ async fn no_signed_datagram_stops_a_gateway_or_is_believed_beyond_its_bounds() {
     assert!(answer.len() < 2 * probe.len(), "a forged sender's address would multiply a flood");
     tap.send_to(&answer, asker).await.unwrap();
     let first = round.next_answer().await.unwrap();
-    round.hand_over((direct.probes, &first), ((), Duration::from_secs(1))).await;
+    round.hand_over((direct.probes, &first), ((), Duration::from_secs(1)), 0..1).await;
     let (handover, _) = receive(&tap).await;
 
     let random = &mut TestRunner::deterministic();
@@ -102,7 +102,7 @@ async fn no_signed_datagram_stops_a_gateway_or_is_believed_beyond_its_bounds() {
         while let Ok(Ok(heard)) = timeout(Duration::ZERO, round.next_answer()).await {
             assert!(heard.candidate == 1 && heard.load >= 0.0);
             assert!((0.0..=1.0).contains(&heard.spared_share));
-            round.hand_over((target, &heard), ((), Duration::from_secs(1))).await;
+            round.hand_over((target, &heard), ((), Duration::from_secs(1)), 0..1).await;
         }
     }
 }

@@ -111,8 +111,9 @@ mod tests {
     #[test]
     fn only_many_downloads_of_the_same_bytes_are_a_crowd_and_earlier_ones_join_it() {
         let load = Load::new(None);
-        let begin =
-            |file, stretch| load.begin(Content { similar: 0, file, stretch, bytes: 0 }, false);
+        let begin = |file, stretch| {
+            load.begin(Content { similar: 0, file, stretch, start: 0, bytes: 0 }, false)
+        };
         let is_crowded = |download: &Download| download.is_crowded.load(Ordering::Relaxed);
         let other_files: Vec<_> = (1..20).map(|file| begin(file, 0)).collect();
         let one_client: Vec<_> = (1..20).map(|stretch| begin(0, stretch)).collect();

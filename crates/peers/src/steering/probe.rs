@@ -8,6 +8,7 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
@@ -42,7 +43,12 @@ enum Request<H> {
         held: Held,
     },
     /// What the sender has read about a download that it is redirecting here.
-    Handover { knowledge: H, trusted_until: Moment },
+    Handover {
+        knowledge: H,
+        trusted_until: Moment,
+        /// The bytes that are worth fetching before their client has come.
+        wanted: Range<u64>,
+    },
 }
 
 /// A time on one process's monotonic clock. It means nothing to any other.
@@ -131,10 +137,11 @@ impl<'a> Round<'a> {
         &self,
         (address, answer): (SocketAddr, &Answer),
         (knowledge, trusted_for): (H, Duration),
+        wanted: Range<u64>,
     ) {
         let since_start = answer.sent_at.since_start.saturating_add(trusted_for);
         let trusted_until = Moment { since_start, ..answer.sent_at };
-        self.send(&Request::Handover { knowledge, trusted_until }, address).await;
+        self.send(&Request::Handover { knowledge, trusted_until, wanted }, address).await;
     }
 
     async fn send<H: Serialize>(&self, request: &Request<H>, address: SocketAddr) {
@@ -149,7 +156,7 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
     socket: &std::net::UdpSocket,
     steering: &Steering,
     is_available: impl Fn() -> bool,
-    accept: impl Fn(H, Instant),
+    accept: impl Fn(H, Instant, Range<u64>),
 ) {
     let (signer, load) = (&steering.peers.signer, &steering.load);
     let (process, started) = (random(), Instant::now());
@@ -170,11 +177,11 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
                 let text = signer.sign(ANSWER, &answer, Timestamp::now() + SIGNED_FOR);
                 socket.send_to(text.as_bytes(), sender).ok();
             }
-            Some(Request::Handover { knowledge, trusted_until })
+            Some(Request::Handover { knowledge, trusted_until, wanted })
                 if trusted_until.process == process
                     && trusted_until.since_start < started.elapsed() + LONGEST_TRUST =>
             {
-                accept(knowledge, started + trusted_until.since_start)
+                accept(knowledge, started + trusted_until.since_start, wanted)
             }
             _ => {}
         }

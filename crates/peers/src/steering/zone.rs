@@ -16,8 +16,8 @@ const RANDOM_CANDIDATES: usize = 3;
 /// The holders of a download take the places of its last homes. These are left, for the caches of popular content.
 const LEAST_HOMES: usize = 3;
 const MOST_HOLDERS: usize = 5;
-/// Leaving the zone costs as much as three more downloads for each core, which no cache outweighs.
-const COST_OF_LEAVING: f32 = 3.0;
+/// Leaving the zone costs as much as five more downloads for two cores, which no cache outweighs.
+const COST_OF_LEAVING: f32 = 2.5;
 
 /// The networks that hold the gateways of one zone. With none, every gateway is in it.
 #[derive(Clone, Default)]

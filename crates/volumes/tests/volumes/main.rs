@@ -2,5 +2,6 @@
 
 mod bucket;
 mod cluster;
+mod holders;
 mod steering;
 mod store;

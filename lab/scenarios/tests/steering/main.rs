@@ -1,6 +1,7 @@
 //! Downloads that one gateway redirects to another. All the gateways share one embedded store.
 
 mod datagrams;
+mod holders;
 mod redirects;
 mod short_pulls;
 mod survival;

@@ -15,6 +15,7 @@ impl Wiring<'_> {
             return;
         };
         let (objects, is_worker) = (store.objects().clone(), self.is_worker);
+        let is_gateway = self.is_gateway;
         let (metadata, epoch) = (store.metadata().clone(), objects.owner().epoch);
         let settings = self.settings.repair.settings();
         let repair = Repair::new(metadata, epoch, connector, Arc::new(store.clone()), settings);
@@ -26,8 +27,12 @@ impl Wiring<'_> {
                     tokio::join!(cell.places.keep(), repair.run());
                 }
             };
+            let warming = async {
+                cell.volumes.warm_up().await?;
+                if is_gateway { cell.volumes.connect().await } else { Ok(()) }
+            };
             let (_the_rest_is_looked_up_when_needed, (), ()) =
-                tokio::join!(cell.volumes.warm_up(), avoiding, keeping);
+                tokio::join!(warming, avoiding, keeping);
         });
     }
 }

@@ -10,6 +10,7 @@ use tessera_gateway::FallbackServer;
 use tessera_hub::Hub;
 use tessera_peers::{Peers, Steering};
 use tessera_store::Store;
+use tessera_volumes::Volumes;
 
 use super::Wiring;
 use crate::settings::Settings;
@@ -48,7 +49,7 @@ impl Wiring<'_> {
 pub(super) fn steering(
     settings: &Settings,
     node: &Node,
-    (peers, store): (&Peers, &Store),
+    (peers, store, volumes): (&Peers, &Store, Option<Volumes>),
     admission: Option<Admission>,
 ) -> Option<Steering> {
     let steering = match &node.direct_url {
@@ -60,5 +61,7 @@ pub(super) fn steering(
         None => settings.network.front.then(|| Steering::for_front(peers.clone())),
     };
     let zone = tessera_peers::Zone(settings.network.zone_networks.as_slice().into());
-    steering.map(|steering| steering.in_zone(zone))
+    let note =
+        move |machine: &str, delay| volumes.iter().for_each(|it| it.note_delay(machine, delay));
+    steering.map(|steering| steering.in_zone(zone).noting_delays(note))
 }

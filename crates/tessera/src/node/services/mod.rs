@@ -128,7 +128,9 @@ impl Assembly {
             wiring.start_migration(migration, attachment.clone()).await;
         }
         let admission = wiring.start_admission();
-        let steering = gateway::steering(settings, &node, (&peers, &store), admission.clone());
+        let volumes = engines.disks.cell().map(|cell| cell.volumes);
+        let steering =
+            gateway::steering(settings, &node, (&peers, &store, volumes), admission.clone());
         let gateway =
             wiring.gateway(&hub, (steering.clone(), admission.clone()), &audit_log, site.clone());
         let (buckets, bucket_takeover) = wiring.start_buckets(&hub, &store, &accounts).await?;
@@ -166,10 +168,14 @@ impl Assembly {
         workers.spawn(keep_reporting(admin.clone(), admission, steers));
         if let Some((steering, socket)) = steering.zip(probes) {
             let (admin, name) = (admin.clone(), name.clone());
+            let runtime = tokio::runtime::Handle::current();
             steering.answer_probes(
                 socket,
                 move || is_available(&admin, &name),
-                move |handover, until| hub.accept_handover(handover, until),
+                move |handover, until, wanted| {
+                    let _entered = runtime.enter();
+                    hub.accept_handover(handover, until, wanted);
+                },
             )?;
         }
         let (beating, following) = (admin.clone().beat(), admin.clone().follow(signals, upgrade));
