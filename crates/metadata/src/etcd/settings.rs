@@ -9,7 +9,8 @@ use super::DEADLINE;
 use super::addresses::{AddressBook, Addresses};
 use super::group_identity::{Joined, identify_within};
 use super::group_list::{GroupList, GroupState, Listed};
-use super::member::{EtcdTls, Member};
+use super::member::Member;
+use super::tls::EtcdTls;
 use crate::{Error, Result, Versioned};
 
 /// Where the etcd groups are.
