@@ -35,6 +35,9 @@ const TUNING: &[&str] = &[
 /// All three compact at once, and each syncs after this many keys.
 const COMPACTION_BATCH_KEYS: u32 = 10_000;
 
+/// etcd logs the whole text of each request that takes this long. At its own 100 ms, a busy member does that for nearly all.
+const SLOW_REQUEST: &str = "2s";
+
 const STOP_PATIENCE: Duration = Duration::from_secs(20);
 
 /// How etcd begins its last words.
@@ -105,7 +108,7 @@ impl Daemon {
         let version = version.map_err(cannot_run())?.stdout;
         let mut command = Command::new(&guard.etcd);
         command.args(flags(guard, membership, lots)?).args(TUNING);
-        command.arg(compaction_flag(&String::from_utf8_lossy(&version))).args(&guard.flags);
+        command.args(flags_of_release(&String::from_utf8_lossy(&version))).args(&guard.flags);
         command.arg(Quota::from_flags(&guard.flags)?.etcd_flag());
         command.stdin(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
         let before_exec = || Ok(set_parent_process_death_signal(Some(Signal::KILL))?);
@@ -170,11 +173,15 @@ impl Daemon {
 }
 
 /// For the etcd that says this of its `version`. From 3.7 on, it has no experimental flags.
-fn compaction_flag(version: &str) -> String {
+fn flags_of_release(version: &str) -> Vec<String> {
     let numbers =
         version.split(|it: char| !it.is_ascii_digit()).filter_map(|it| it.parse::<u32>().ok());
-    let prefix = if numbers.take(2).ge([3, 7]) { "" } else { "experimental-" };
-    format!("--{prefix}compaction-batch-limit={COMPACTION_BATCH_KEYS}")
+    let prefix = if numbers.clone().take(2).ge([3, 7]) { "" } else { "experimental-" };
+    let mut flags = vec![format!("--{prefix}compaction-batch-limit={COMPACTION_BATCH_KEYS}")];
+    if numbers.take(3).ge([3, 4, 16]) {
+        flags.push(format!("--{prefix}warning-apply-duration={SLOW_REQUEST}"));
+    }
+    flags
 }
 
 fn flags(guard: &Guard, membership: &Membership, lots: Option<u64>) -> Result<Vec<String>> {
@@ -216,13 +223,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_release_gets_the_flag_by_a_name_that_it_knows() {
-        let flag = |number| compaction_flag(&format!("etcd Version: {number}\nGit SHA: 9f3\n"));
-        for number in ["3.4.23", "3.6.14"] {
-            assert_eq!(flag(number), "--experimental-compaction-batch-limit=10000");
+    fn each_release_gets_the_flags_by_names_that_it_knows() {
+        let flags = |number| flags_of_release(&format!("etcd Version: {number}\nGit SHA: 9f3\n"));
+        let limit = "--experimental-compaction-batch-limit=10000";
+        assert_eq!(flags("3.4.15"), [limit]);
+        for number in ["3.4.23", "3.5.0", "3.6.14"] {
+            assert_eq!(flags(number), [limit, "--experimental-warning-apply-duration=2s"]);
         }
         for number in ["3.7.0-rc.0", "3.10.1", "4.0.0"] {
-            assert_eq!(flag(number), "--compaction-batch-limit=10000");
+            assert_eq!(
+                flags(number),
+                ["--compaction-batch-limit=10000", "--warning-apply-duration=2s"]
+            );
         }
     }
 }
