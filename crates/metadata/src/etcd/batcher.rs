@@ -9,14 +9,19 @@
 //! nothing of the group's load, so such a batch leaves its room to calls that need no disk.
 //!
 //! A group that is [strained](super::progress) gets less: no batch leaves its room, and the lane rests before it closes the next.
+//! Work in the background rests twice as long, and a new request may have to wait at the [door](super::door).
 
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tessera_runtime::phase;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
 
+use super::door::Door;
 use super::group::Group;
 use super::metrics::LaneMetrics;
 use crate::{Error, Result};
@@ -54,15 +59,25 @@ pub(super) struct Lane<B: Batch> {
 struct Queue<B: Batch> {
     waiting: VecDeque<(B::Call, Reply<B>)>,
     senders: usize,
+    /// When the latest batch was closed.
+    closed_at: Option<Instant>,
 }
 
 impl<B: Batch> Lane<B> {
     pub(super) fn new(group: Arc<Group>, metrics: LaneMetrics) -> Arc<Self> {
-        let queue = Mutex::new(Queue { waiting: VecDeque::new(), senders: 0 });
+        let queue = Mutex::new(Queue { waiting: VecDeque::new(), senders: 0, closed_at: None });
         Arc::new(Self { group, queue, metrics })
     }
 
     pub(super) async fn call(self: &Arc<Self>, call: B::Call) -> Result<B::Answer> {
+        if !phase::is_in_request() {
+            if let Some(strain) = self.group.strain() {
+                sleep_until(strain.ends_at + strain.pause).await;
+            }
+        } else if phase::is_on_first_trip() && !self.group.door.lets_in(&self.group.congestion) {
+            self.group.metrics.held_requests.inc();
+            Door::wait(&self.group.congestion).await;
+        }
         let (reply, answer) = oneshot::channel();
         {
             let mut queue = self.queue.lock();
@@ -93,7 +108,7 @@ impl<B: Batch> Lane<B> {
     async fn send_until_idle(self: Arc<Self>) {
         let mut waiting = self.group.pairs.waiting.subscribe();
         while let Some((batch, replies)) = self.next_batch_after_rest().await {
-            let began = tokio::time::Instant::now();
+            let began = Instant::now();
             let mut sending = pin!(batch.send(&self.group));
             let answers = loop {
                 tokio::select! {
@@ -120,9 +135,19 @@ impl<B: Batch> Lane<B> {
 
     async fn next_batch_after_rest(&self) -> Option<(B, Vec<Reply<B>>)> {
         if let Some(strain) = self.group.strain() {
-            tokio::time::sleep_until(strain.ends_at).await;
+            sleep_until(strain.ends_at).await;
+            // The lane's other sender may have sent meanwhile.
+            while let Some(end) = self.end_of_rest(strain.pause) {
+                sleep_until(end).await;
+            }
         }
         self.next_batch()
+    }
+
+    fn end_of_rest(&self, pause: Duration) -> Option<Instant> {
+        let queue = self.queue.lock();
+        Some(queue.closed_at? + pause)
+            .filter(|end| *end > Instant::now() && !queue.waiting.is_empty())
     }
 
     fn next_batch(&self) -> Option<(B, Vec<Reply<B>>)> {
@@ -147,19 +172,18 @@ impl<B: Batch> Lane<B> {
             queue.senders -= 1;
             return None;
         }
+        queue.closed_at = Some(Instant::now());
         Some((batch, replies))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::future::join_all;
-    use tokio::time::{Instant, sleep};
+    use tessera_runtime::phase::{Phase, Timer, timed};
+    use tokio::time::sleep;
 
-    use super::super::group_identity::Joined;
-    use super::super::label::Label;
+    use super::super::fake::group_of;
     use super::super::member::Member;
     use super::super::pairs::Waiting;
     use super::*;
@@ -197,21 +221,19 @@ mod tests {
 
     /// Its followers are slow to answer, and lack so many revisions.
     fn lane_with_gap<B: Batch>(gap: i64) -> Arc<Lane<B>> {
-        let joined = Joined::new((1, Label::random("here").to_string()), 1, "here", 1).unwrap();
         let members = [gap, 0, 0].map(|revision| {
             let member = Member::new("http://localhost", None).unwrap();
             member.progress.pretend(revision, SYNC);
             member
         });
-        let group = Group::new(members.into(), joined, SYNC, Default::default());
-        Lane::new(Arc::new(group), Default::default())
+        Lane::new(Arc::new(group_of(members.into())), Default::default())
     }
 
     async fn is_held_up_by(earlier: Read, count: usize, gap: i64) -> bool {
         let (lane, began) = (lane_with_gap::<Option<Read>>(gap), Instant::now());
         let last = async { lane.call(Read::Quick).await.map(|()| began.elapsed() >= SYNC) };
         let earlier = join_all((0..count).map(|_| lane.call(earlier)));
-        futures::join!(earlier, last).1.unwrap()
+        Timer::start().scope(futures::future::join(earlier, last)).await.1.unwrap()
     }
 
     #[tokio::test(start_paused = true)]
@@ -252,9 +274,52 @@ mod tests {
                 assert!(began <= sent);
                 sent
             };
-            let mut sent = join_all((0..20).map(call)).await;
+            let mut sent = Timer::start().scope(join_all((0..20).map(call))).await;
             sent.dedup();
             assert_eq!(sent.len(), batches);
+        }
+    }
+
+    /// Reads have lately taken 100 ms too long, for so many rounds. Five bring a pause of 1.4 s.
+    async fn congested_lane(rounds: usize) -> Arc<Lane<usize>> {
+        let lane = lane_with_gap(0);
+        lane.group.congestion.note(Instant::now(), 0, Vec::new);
+        congest(&lane.group, rounds).await;
+        lane
+    }
+
+    async fn congest(group: &Group, rounds: usize) {
+        for _ in 0..rounds {
+            let sent = Instant::now();
+            sleep(150 * TRIP).await;
+            group.congestion.note(sent, 0, Vec::new);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn in_a_congested_group_work_in_the_background_rests_twice_as_long() {
+        let (lane, began) = (congested_lane(5).await, Instant::now());
+        let (background, request) =
+            tokio::join!(lane.call(()), Timer::start().scope(lane.call(())));
+        assert_eq!([request, background].map(|it| it.unwrap() - began), [1400 * TRIP, 2800 * TRIP]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_lasting_congestion_holds_requests_and_only_new_ones_and_only_while_it_lasts() {
+        for (rounds, is_new, expected) in [(5, true, 0), (30, false, 0), (30, true, 72)] {
+            let (lane, began) = (congested_lane(rounds).await, Instant::now());
+            let request = |_| {
+                Timer::start().scope(async {
+                    if !is_new {
+                        timed(Phase::Metadata, async {}).await;
+                    }
+                    timed(Phase::Metadata, lane.call(())).await.unwrap() - began
+                })
+            };
+            let (waits, ()) =
+                tokio::join!(join_all((0..80).map(request)), congest(&lane.group, 60));
+            assert_eq!(waits.iter().filter(|wait| **wait > 9 * SYNC).count(), expected);
+            assert_eq!(waits.iter().filter(|wait| **wait < 2 * SYNC).count(), 80 - expected);
         }
     }
 }

@@ -19,9 +19,7 @@ const MEASURING_PING: &[u8] = &[0, 0, 8, 6, 0, 0, 0, 0, 0, 2, 4, 16, 16, 9, 14, 
 const WINDOW_UPDATE: &[u8] = &[0, 0, 4, 8, 0, 0, 0, 0, 0];
 
 /// The frames that a server sends, with each such ping moved behind the next update of the window.
-pub(super) fn with_fewer_pings(
-    server: impl AsyncRead,
-) -> impl Stream<Item = io::Result<BytesMut>> {
+pub(super) fn with_fewer_pings(server: impl AsyncRead) -> impl Stream<Item = io::Result<BytesMut>> {
     let mut codec = LengthDelimitedCodec::builder();
     let frames = codec.length_field_length(3).length_adjustment(HEAD_BYTES).num_skip(0);
     let mut held = None;

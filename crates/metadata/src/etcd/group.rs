@@ -9,7 +9,8 @@
 //!
 //! A request that was on its way to a frozen leader is never answered, and looks like a slow one. A
 //! fixed timeout would be too short for a busy group or too long for an election. So a request is
-//! taken for lost once it is *overtaken*: a later one has passed through the log.
+//! taken for lost once it is *overtaken*: a later one has passed through the log. No such *probe* is sent
+//! while the member that took the request still leads.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -23,16 +24,19 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tessera_runtime::fault;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::alarm;
 use super::answer::{Answer, LABEL_KEY, STOPPED_KEY};
-use super::backoff::{Hedging, RETRY_PAUSE, pause};
+use super::backoff::{Hedging, LONGEST_PAUSE, RETRY_PAUSE, pause};
 use super::checkpoints::{Claim, Written};
 use super::confirm::{Confirmation, Opinion};
+use super::congestion::Congestion;
 use super::divergence::Disputes;
+use super::door::Door;
 use super::group_identity::Joined;
 use super::inspection::disagreement;
+use super::leader;
 use super::member::{Failure, Member};
 use super::metrics::Metrics;
 use super::neighbours::Neighbours;
@@ -83,6 +87,8 @@ pub(super) struct Group {
     pub(super) attention: Arc<Notify>,
     /// Wakes the search for the [leader](super::leader).
     pub(super) leader_is_unknown: Notify,
+    pub(super) congestion: Congestion,
+    pub(super) door: Door,
     pub(super) hedging: Hedging,
     /// Apart from that of reads, because a receipt also waits for its member's disk.
     pub(super) receipt_hedging: Hedging,
@@ -134,6 +140,8 @@ impl Group {
             last_claim: Mutex::default(),
             attention,
             leader_is_unknown: Notify::new(),
+            congestion: Congestion::default(),
+            door: Door::default(),
             hedging: Hedging::default(),
             receipt_hedging: Hedging::default(),
             metrics,
@@ -417,12 +425,19 @@ impl Group {
         let (sent, before) = (Instant::now(), *self.passed.lock());
         let strain = self.strain().map_or(Duration::ZERO, |it| it.pause);
         let slowness = (3 * before.latency).saturating_sub(PATIENCE).max(strain);
-        sleep(PATIENCE + slowness).await;
-        let is_disowned = {
+        let (place, mut interval) = (self.preferred(), (PATIENCE + slowness) / 2);
+        sleep(interval).await;
+        let is_disowned = loop {
             let _turn = self.probing.lock().await;
-            let is_overtaken = self.passed.lock().sent > Some(sent);
-            !is_overtaken && self.probe().await
+            let is_overtaken = || self.passed.lock().sent > Some(sent);
+            // A probe would only lengthen a log that is slow, and could not pass a request that is in it.
+            if is_overtaken() || !leader::still_leads(self, (place, before.term), interval).await {
+                break !is_overtaken() && self.probe().await;
+            }
+            let pause = self.strain().map_or(Duration::ZERO, |it| it.pause);
+            interval = (2 * interval).min(LONGEST_PAUSE).max(pause);
         };
+        sleep_until(sent + PATIENCE + slowness).await;
         let is_same_leader = self.passed.lock().term == before.term;
         sleep(if is_same_leader { grace + slowness } else { GRACE_AFTER_ELECTION }).await;
         is_disowned
@@ -511,7 +526,7 @@ impl Group {
     }
 
     pub(super) fn strain(&self) -> Option<GroupStrain> {
-        GroupStrain::of(self.members.iter().map(|member| &*member.progress))
+        GroupStrain::of(self.members.iter().map(|member| &*member.progress), &self.congestion)
     }
 
     pub(super) fn quickest(&self) -> usize {
@@ -545,4 +560,44 @@ fn complete(answer: Answer, count: usize) -> Result<Answer> {
         return Err(Error::DamagedStore { cause: "etcd left out part of an answer".into() });
     }
     Ok(answer)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::super::fake::{Fake, group_of};
+    use super::*;
+
+    /// How many entries a write that waits for five seconds adds to the log.
+    async fn entries(fakes: [Fake; 3]) -> usize {
+        let fakes = fakes.map(Arc::new);
+        let group = group_of(join_all(fakes.clone().map(Fake::member)).await);
+        group.follow(0, 0);
+        timeout(Duration::from_secs(5), group.write(Vec::new())).await.unwrap_err();
+        fakes.iter().map(|fake| fake.log_entries.load(Relaxed)).sum()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_write_is_followed_by_probes_only_if_its_leader_is_in_doubt() {
+        let sound = |id| Fake { id, ..Fake::default() };
+        let frozen = |id| Fake { is_frozen: true, ..sound(id) };
+        assert_eq!(entries([0, 1, 2].map(sound)).await, 1);
+        assert_eq!(entries([sound(0), frozen(1), sound(2)]).await, 1);
+        assert!(entries([frozen(0), sound(1), sound(2)]).await > 10);
+        assert!(entries([sound(0), Fake { term: 1, ..sound(1) }, sound(2)]).await > 10);
+        assert!(entries([1, 0, 2].map(sound)).await > 10);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_leaves_in_one_write() {
+        let fake = Arc::new(Fake::default());
+        let member = fake.clone().member().await;
+        sleep(PATIENCE).await;
+        let before = fake.writes_to_socket.load(Relaxed);
+        for _ in 0..10 {
+            member.status().await.unwrap();
+        }
+        assert_eq!(fake.writes_to_socket.load(Relaxed) - before, 10);
+    }
 }

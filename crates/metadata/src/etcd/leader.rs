@@ -36,3 +36,18 @@ pub(super) async fn keep_following(group: Arc<Group>) -> Infallible {
         sleep(REST).await;
     }
 }
+
+/// Whether the member at `place` still leads in `term`, as far as the members say within `time`. It
+/// takes all of that time.
+pub(super) async fn still_leads(
+    group: &Group,
+    (place, term): (usize, u64),
+    time: Duration,
+) -> bool {
+    let statuses = group.members.iter().map(|member| timeout(time, member.status()));
+    let (statuses, ()) = future::join(future::join_all(statuses), sleep(time)).await;
+    let statuses = Vec::from_iter(statuses.into_iter().map(|status| status.ok()?.ok()));
+    // A leader whose disk hangs does not learn that the others have chosen another.
+    statuses[place].as_ref().is_some_and(|status| status.is_leader())
+        && statuses.iter().flatten().all(|status| status.raft_term <= term)
+}

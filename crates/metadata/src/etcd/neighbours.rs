@@ -17,6 +17,7 @@ use std::sync::{Arc, Weak};
 use futures::future;
 use parking_lot::Mutex;
 
+use super::congestion::Round;
 use super::group::Group;
 use super::runs::{self, Count};
 use super::watermarks::{self, Reading, Watermark};
@@ -46,6 +47,11 @@ impl Neighbours {
             let others = groups.iter().filter(|other| other.number() != group.number());
             *group.neighbours.0.lock() = others.map(Arc::downgrade).collect();
         }
+    }
+
+    /// How their latest reads have gone.
+    pub(super) fn latest_rounds(&self) -> Vec<Round> {
+        self.0.lock().iter().filter_map(|group| group.upgrade()?.congestion.latest()).collect()
     }
 
     /// What this process knows of them now, encoded. `None` if there are none.

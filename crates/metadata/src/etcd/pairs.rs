@@ -57,7 +57,7 @@ pub(super) struct Pairs {
     /// When the third member was last too late for a read, unless it has been in time since.
     late_at: Arc<Mutex<Option<Instant>>>,
     /// An *audit* is a read that asks a late member too, and does not wait for it. There is one at a
-    /// time, so that requests do not pile up at a frozen member.
+    /// time, so that requests do not pile up at a frozen member, and none while the group is strained.
     audit: Arc<Semaphore>,
     pub(super) vouched: Vouched,
     /// How many reads have had two answers, and wait for a member that is behind.
@@ -100,8 +100,10 @@ impl Pairs {
         let call = move |place: usize, revision| {
             ask(members[place].clone(), place, request.clone(), revision)
         };
+        let is_of_single_keys = reads.iter().all(|read| read.single_key().is_some());
         let awaits_third = self.late_at.lock().is_none();
-        let audit = (!awaits_third).then(|| self.audit.clone().try_acquire_owned().ok()).flatten();
+        let may_audit = !awaits_third && group.strain().is_none();
+        let audit = may_audit.then(|| self.audit.clone().try_acquire_owned().ok()).flatten();
         let question = self.vouched.question(reads);
         let is_likely_covered = question.as_ref().is_some_and(Question::is_likely_covered);
         let asks_all = awaits_third && !is_likely_covered || audit.is_some();
@@ -121,12 +123,20 @@ impl Pairs {
                     continue;
                 }
                 () = sleep_until(give_up_at.unwrap_or(began + DEADLINE)), if has_asked_all => {
+                    // Members that are short of time are only late, and the log would give them more to do.
+                    if give_up_at.is_some() && began.elapsed() < DEADLINE && group.strain().is_some() {
+                        give_up_at = Some(Instant::now() + THIRD_PATIENCE);
+                        continue;
+                    }
                     let cause = format!("no two members of etcd group {} answered", group.number());
                     return give_up_at.map(|_| None).ok_or(Error::Unavailable { cause });
                 }
             };
             catching_up -= usize::from(was_behind);
             let Some(answer) = answer else { return Ok(None) };
+            if !was_behind && first_answers.len() == 1 && is_of_single_keys {
+                group.congestion.note(began, reads.len(), || group.neighbours.latest_rounds());
+            }
             let counts = group.counts(&answer);
             if counts && heard.iter().any(|other| differ_at_one_revision(&answer, other)) {
                 return Ok(None);

@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::backoff::{LONGEST_PAUSE, POLL_PAUSE, pause};
+use super::congestion::Congestion;
 
 /// A sound member is often this many revisions behind, and often takes this long to answer.
 const USUAL_GAP: i64 = 8;
@@ -72,13 +73,18 @@ impl Shown {
 }
 
 impl GroupStrain {
-    /// `None` while two members keep up with the log, or have time to spare.
-    pub(super) fn of<'a>(members: impl IntoIterator<Item = &'a Progress>) -> Option<Self> {
+    /// `None` while two members keep up with the log or have time to spare, and the group is not congested.
+    pub(super) fn of<'a>(
+        members: impl IntoIterator<Item = &'a Progress>,
+        congestion: &Congestion,
+    ) -> Option<Self> {
         let mut shown = Vec::from_iter(members.into_iter().map(Progress::shown).enumerate());
         shown.sort_by_key(|(_, it)| it.revision);
         let [.., (_, second), (furthest, first)] = shown[..] else { return None };
-        let pause = second.pause(first.revision);
-        (!pause.is_zero()).then_some(Self { pause, ends_at: second.at + pause, furthest })
+        let for_lag = (second.pause(first.revision), second.at);
+        let (pause, since) =
+            congestion.latest().map_or(for_lag, |it| for_lag.max((it.pause, it.ended)));
+        (!pause.is_zero()).then_some(Self { pause, ends_at: since + pause, furthest })
     }
 }
 
@@ -233,7 +239,7 @@ mod tests {
         let furthest_if_strained = |revisions: [i64; 3]| {
             let members = <[Progress; 3]>::default();
             members.iter().zip(revisions).for_each(|(it, revision)| it.pretend(revision, SLOW));
-            GroupStrain::of(&members).map(|it| it.furthest)
+            GroupStrain::of(&members, &Congestion::default()).map(|it| it.furthest)
         };
         assert_eq!(furthest_if_strained([0, 299, 300]), None);
         assert_eq!(furthest_if_strained([300, 0, 300]), None);

@@ -51,7 +51,9 @@ impl EtcdTls {
 }
 
 impl Pems {
-    pub(super) fn connector(&self) -> Result<TlsConnector, Box<dyn std::error::Error + Send + Sync>> {
+    pub(super) fn connector(
+        &self,
+    ) -> Result<TlsConnector, Box<dyn std::error::Error + Send + Sync>> {
         let certificates = |pem| CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>();
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(certificates(&self.ca)?);
@@ -59,8 +61,10 @@ impl Pems {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots);
         let mut config = match &self.identity {
-            Some((certificate, key)) => config
-                .with_client_auth_cert(certificates(certificate)?, PrivateKeyDer::from_pem_slice(key)?)?,
+            Some((certificate, key)) => config.with_client_auth_cert(
+                certificates(certificate)?,
+                PrivateKeyDer::from_pem_slice(key)?,
+            )?,
             None => config.with_no_client_auth(),
         };
         config.alpn_protocols.push(b"h2".into());
