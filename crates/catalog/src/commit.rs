@@ -22,7 +22,7 @@ use tessera_store::{
 use tokio::time::Instant;
 
 use crate::commit_priority::Race;
-use crate::git::{InGit, Receipt, Tip};
+use crate::git::{GitTwin, InGit, Receipt, Tip};
 use crate::{
     Arrival, Catalog, Commit, CommitId, Edit, Error, File, Head, MAX_ATTEMPTS, Rebase, RefName,
     Repository, Result, Tree, check_git_path, check_path,
@@ -77,14 +77,15 @@ pub struct Proposal {
 impl Catalog {
     /// Makes a commit. Safe to repeat with the same proposal, whatever became of the last try.
     pub async fn commit(&self, repository: &Repository, proposal: &Proposal) -> Result<Head> {
-        self.commit_if(repository, proposal, &|_| ready(true).boxed()).await
+        self.commit_if(repository, (proposal, None), &|_| ready(true).boxed()).await
     }
 
     /// The same, but it fails with [`Error::StaleParent`] unless it `may_follow` the head that it finds.
+    /// A guess at that head may spare a round trip.
     pub async fn commit_if<'a>(
         &self,
         repository: &Repository,
-        proposal: &Proposal,
+        (proposal, likely_head): (&Proposal, Option<CommitId>),
         may_follow: &(dyn Fn(CommitId) -> BoxFuture<'a, bool> + Sync),
     ) -> Result<Head> {
         let branch = RefName::Branch(proposal.branch.clone());
@@ -98,7 +99,7 @@ impl Catalog {
         for attempt in 1..=MAX_ATTEMPTS {
             let began = Instant::now();
             let ((standing, first, claim), knows_git, arrival) = tokio::try_join!(biased;
-                self.standing_with(repository, proposal, &first_files),
+                self.standing_with(repository, (proposal, likely_head), &first_files),
                 self.metadata.has_format(FormatLevel::FIVE).err_into(),
                 self.recordable(Arrival::Made),
             )?;
@@ -232,14 +233,14 @@ impl Catalog {
     }
 
     async fn standing(&self, repository: &Repository, proposal: &Proposal) -> Result<Standing> {
-        Ok(self.standing_with(repository, proposal, &[]).await?.0)
+        Ok(self.standing_with(repository, (proposal, None), &[]).await?.0)
     }
 
     /// Also reads the roots of `files` and any claim to go next, in the same call.
     async fn standing_with(
         &self,
         repository: &Repository,
-        proposal: &Proposal,
+        (proposal, likely_head): (&Proposal, Option<CommitId>),
         files: &[Sha256],
     ) -> Result<(Standing, ObservedRoots, Option<Versioned<CommitPriority>>)> {
         let branch = RefName::Branch(proposal.branch.clone());
@@ -249,10 +250,15 @@ impl Catalog {
         }
         let id = repository.id;
         let keys = (Commit::key(id, proposal.id), id.key::<Retired>(), branch.key(id));
-        let of_git = (Receipt::key(id, proposal.id), Tip::key(id, &proposal.branch));
+        let of_head = likely_head.map(|head| GitTwin::keys(id, head));
+        let of_git = (Receipt::key(id, proposal.id), Tip::key(id, &proposal.branch), of_head);
         let claim_key = CommitPriority::key(id, &proposal.branch);
         let keys = (keys, ObservedRoots::keys(id, files), claim_key, of_git);
-        let (found, roots, claim, (receipt, tip)) = self.metadata.get_together(keys).await?;
+        let (found, roots, claim, (receipt, tip, of_head)) =
+            self.metadata.get_together(keys).await?;
+        // An import leaves no tip. If git does not know its head, that is all that one would say.
+        let unknown_to_git = likely_head.filter(|_| matches!(of_head, Some((None, None))));
+        let tip = tip.map(|it| it.value).or(unknown_to_git.map(|head| Tip::after(head, None)));
         let witness = ObservedRoots::read(id, roots);
         if let Some(receipt) = receipt {
             return Ok((Standing::Landed(receipt.value.0), witness, claim));
@@ -276,11 +282,7 @@ impl Catalog {
             Some(digits) if !self.is_id_of(id, head.commit, digits).await? => {
                 Err(Error::StaleParent(head.commit))
             }
-            _ => Ok((
-                Standing::At(Some(head), Some(seen.version), tip.map(|it| it.value)),
-                witness,
-                claim,
-            )),
+            _ => Ok((Standing::At(Some(head), Some(seen.version), tip), witness, claim)),
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tessera_runtime::{Timestamp, charge};
 use tessera_store::RepositoryId;
 
-use crate::{Arrival, Catalog, Commit, CommitId, Result};
+use crate::{Arrival, Catalog, Commit, CommitId, Head, Result};
 
 /// A history of up to this many commits is read by one scan.
 const SHORT_HISTORY: usize = 32;
@@ -53,12 +53,7 @@ impl Catalog {
             let is_short =
                 found.last().is_some_and(|it| (2..SHORT_HISTORY as u64).contains(&it.height));
             if remembered().is_none() && is_short && std::mem::take(&mut may_scan) {
-                for (key, it) in
-                    self.metadata.scan(&repository.key::<Commit>(), None, SHORT_HISTORY).await?
-                {
-                    charge(it.value.title.len() + it.value.message.len()).await;
-                    self.remember_commit(repository, Commit::id_in(&key), it.value);
-                }
+                self.scan_commits(repository).await?;
             }
             let commit = match remembered() {
                 None => (self.commit_by_id(repository, id).await?)
@@ -77,6 +72,25 @@ impl Catalog {
             }
         }
         Ok(Some(found))
+    }
+
+    /// Spares [`Self::recent_commits`] a round trip, if the history of `head` is short.
+    pub async fn learn_short_history(&self, repository: RepositoryId, head: Head) -> Result<()> {
+        let is_known = self.memory.recent_commits.contains_key(&(repository, head.commit));
+        if !is_known && head.height < SHORT_HISTORY as u64 {
+            self.scan_commits(repository).await?;
+        }
+        Ok(())
+    }
+
+    async fn scan_commits(&self, repository: RepositoryId) -> Result<()> {
+        for (key, it) in
+            self.metadata.scan(&repository.key::<Commit>(), None, SHORT_HISTORY).await?
+        {
+            charge(it.value.title.len() + it.value.message.len()).await;
+            self.remember_commit(repository, Commit::id_in(&key), it.value);
+        }
+        Ok(())
     }
 
     fn remember_commit(

@@ -392,8 +392,10 @@ impl Hub {
 
     /// Makes roots of the files of a shard. Success is the acknowledgement.
     pub async fn accept_files(&self, pass: &Pass, files: &[StatedFile]) -> Result<()> {
-        let (upload, _) = self.admit_upload(pass).await?;
-        let repository = self.reopen_to_store(pass.holder(), pass.repository).await?;
+        let reopen = self.reopen_to_store(pass.holder(), pass.repository);
+        let ((upload, _), repository) =
+            futures::try_join!(self.admit_upload(pass), reopen.map(Ok))?;
+        let repository = repository?;
         if files.is_empty() {
             return Ok(());
         }

@@ -308,7 +308,8 @@ impl Hub {
                 .boxed()
         };
         let commit = || async {
-            match self.catalog.commit_if(&draft.repository, &draft.proposal, &may_follow).await {
+            let proposal = (&draft.proposal, draft.opened.1.map(|seen| seen.head.commit));
+            match self.catalog.commit_if(&draft.repository, proposal, &may_follow).await {
                 // The next attempt looks for the commit's id first, so it cannot be made twice.
                 Err(CatalogError::Metadata(Unsettled)) => {
                     is_in_doubt.store(true, Ordering::Relaxed);

@@ -256,8 +256,14 @@ impl Hub {
         if repository.authority.is_switched() {
             let from = |head| {
                 let place = (repository.id, head);
-                hold(move || {
-                    self.catalog.recent_commits(place, LONGEST_RETRY, new_up_to, SEARCHED_COMMITS)
+                let seen = draft.opened.1.map(|it| it.head).filter(|it| it.commit == head);
+                hold(move || async move {
+                    if let Some(seen) = seen.filter(|_| new_up_to.is_none()) {
+                        self.catalog.learn_short_history(repository.id, seen).await?;
+                    }
+                    self.catalog
+                        .recent_commits(place, LONGEST_RETRY, new_up_to, SEARCHED_COMMITS)
+                        .await
                 })
             };
             let forced = hold(|| self.catalog.last_forced(repository.id, &proposal.branch));

@@ -147,6 +147,8 @@ pub struct Hub {
     directories: Arc<directory::Directories>,
     visibilities: Arc<Visibilities>,
     upstream: Option<Arc<dyn Upstream>>,
+    /// The length of the parts that it asks for.
+    upstream_parts: Arc<std::sync::OnceLock<u64>>,
     takeover_records: Option<Arc<dyn TakeoverRecords>>,
     mend: Arc<std::sync::OnceLock<content::Mend>>,
 }
@@ -166,6 +168,7 @@ impl Hub {
             directories: Arc::default(),
             visibilities: Arc::new(Visibilities::new()),
             upstream: None,
+            upstream_parts: Arc::default(),
             takeover_records: None,
             mend: Arc::default(),
         }

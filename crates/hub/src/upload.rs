@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{OptionFuture, join};
+use futures::future::{OptionFuture, join, join3};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Caller, EncryptedToken, TokenId};
@@ -155,13 +155,15 @@ impl Hub {
             expectation
                 .get_or_init(move || async move {
                     let read = self.store.expectation(id, largest?);
-                    join(read, self.store.learn_quota(id)).await.0
+                    let parts = self.learn_upstream_parts(largest?);
+                    join3(read, self.store.learn_quota(id), parts).await.0
                 })
                 .map(drop)
                 .boxed()
         };
         let there = |there, request| {
             let Request { seen, .. } = &request;
+            seen.iter().for_each(|seen| self.visibilities.note_record(seen));
             let ahead = OptionFuture::from(seen.as_ref().map(|it| read_ahead(it.id)));
             join(Reads::files_on_branch(there, request, (revision, branch), paths), ahead)
                 .map(|(files, _)| files)
@@ -171,14 +173,13 @@ impl Hub {
             .await?
         {
             Side::There((repository, current)) => Ok((repository, current, None, true)),
-            Side::Here((repository, snapshot)) => Ok::<_, Error>((
-                repository.id,
-                join(self.current_files(&repository, &snapshot, files), read_ahead(repository.id))
-                    .await
-                    .0?,
-                (!snapshot.head.tree.is_of_keys()).then_some(snapshot.head.commit),
-                false,
-            )),
+            Side::Here((repository, snapshot)) => {
+                self.visibilities.note_record(&repository);
+                let current = self.current_files(&repository, &snapshot, files);
+                let current = join(current, read_ahead(repository.id)).await.0?;
+                let head = (!snapshot.head.tree.is_of_keys()).then_some(snapshot.head.commit);
+                Ok::<_, Error>((repository.id, current, head, false))
+            }
         };
         let likely = OptionFuture::from(self.catalog.likely_id(name).map(read_ahead));
         let (mut found, _) = join(read_anew(|| read_at(branch)), likely).await;
@@ -428,9 +429,15 @@ impl Hub {
 
     async fn verify_in(&self, id: RepositoryId, ticket: &UploadTicket) -> Result<()> {
         let is_switched = |repository: &Repository| repository.authority.is_switched();
-        let repository = self.reopen_to_upload(ticket.holder(), id, is_switched).await?;
-        let file = FileId { repository: repository.id, sha256: ticket.object.sha256 };
-        let root = self.store.live_root(file).await?.map(|root| root.value);
+        let file = FileId { repository: id, sha256: ticket.object.sha256 };
+        let reopen = self.reopen_to_upload(ticket.holder(), id, is_switched);
+        let (repository, root) = futures::try_join!(reopen, self.store.live_root(file).map(Ok))?;
+        // A refusal must rest on a read that came after the authority's.
+        let root = match root? {
+            None => self.store.live_root(file).await?,
+            found => found,
+        };
+        let root = root.map(|root| root.value);
         // A rename on the legacy hub takes the file along there, and leaves its root behind here.
         if root.is_none() && id != ticket.repository && !is_switched(&repository) {
             let left =

@@ -34,6 +34,12 @@ impl Record for UpstreamParts {
     const TABLE: &'static str = tessera_metadata::table!("upstream-parts", First);
 }
 
+impl UpstreamParts {
+    fn key() -> Key<Self> {
+        Key::new(Partition(0))
+    }
+}
+
 impl UploadTicket {
     /// How many parts it comes in: none if it comes whole.
     pub fn parts(&self) -> u32 {
@@ -64,11 +70,28 @@ impl Hub {
         is_long.then(|| if grown > least { grown.next_multiple_of(1 << 20) } else { least })
     }
 
-    async fn upstream_part_bytes(&self, own: u64) -> Option<u64> {
-        let (metadata, key) = (self.store.metadata(), Key::<UpstreamParts>::new(Partition(0)));
-        if let Some(known) = metadata.glance().get(&key).await.ok()? {
-            return Some(known.value.0);
+    /// Reads what [`Self::part_bytes_for`] will need for a file of this size, so that its batch need not.
+    pub(crate) async fn learn_upstream_parts(&self, size: u64) {
+        if self.upstream().is_some() && size > SHORTEST_UPSTREAM_PART_BYTES {
+            tokio::time::timeout(UPSTREAM_PATIENCE, self.recorded_part_bytes()).await.ok();
         }
+    }
+
+    /// The record never changes, so a node reads it until it has found it.
+    async fn recorded_part_bytes(&self) -> Result<Option<u64>, StoreError> {
+        if self.upstream_parts.get().is_none()
+            && let Some(known) = self.store.metadata().glance().get(&UpstreamParts::key()).await?
+        {
+            self.upstream_parts.get_or_init(|| known.value.0);
+        }
+        Ok(self.upstream_parts.get().copied())
+    }
+
+    async fn upstream_part_bytes(&self, own: u64) -> Option<u64> {
+        if let Some(known) = self.recorded_part_bytes().await.ok()? {
+            return Some(known);
+        }
+        let (metadata, key) = (self.store.metadata(), UpstreamParts::key());
         let theirs = UpstreamParts(self.upstream()?.part_bytes(own).await?);
         if metadata.has_format(FormatLevel::FIVE).await.ok()? {
             metadata.put(&key, &theirs).await.ok();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quick_cache::sync::Cache;
-use tessera_catalog::RepositoryName;
+use tessera_catalog::{Repository, RepositoryName};
 use tokio::time::Instant;
 
 const NAMES: usize = 50_000;
@@ -22,6 +22,13 @@ impl Visibilities {
     pub fn note(&self, name: &RepositoryName, was_allowed: bool) {
         if !(was_allowed && self.seems_public(name)) {
             self.0.insert(name.clone(), (!was_allowed).then(Instant::now));
+        }
+    }
+
+    /// Notes whether a name's record would allow such a read.
+    pub(crate) fn note_record(&self, found: &Repository) {
+        if !(found.deleted || found.gated) {
+            self.note(&found.name, !found.private);
         }
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Like hints, these records only guide deduplication, and failing to read or write them is fine.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -21,7 +22,7 @@ const FILES_PER_ACCOUNT: usize = 16;
 /// Smaller files have too few chunks to be worth looking for.
 pub(crate) const SMALLEST_FILE_BYTES: u64 = 256 << 10;
 /// Every push is offered a repository's own relatives, but only its first is offered others'.
-const OWN_RELATIVES: usize = 8;
+pub(crate) const OWN_RELATIVES: usize = 8;
 const FOREIGN_RELATIVES: usize = 32;
 /// How many repositories are tried for each of the four reasons to guess one.
 const RELATED_REPOSITORIES: usize = 4;
@@ -182,12 +183,24 @@ impl Store {
         self.0.likely_recent.get(&repository).unwrap_or_default()
     }
 
-    /// The files of a repository's record or, if it has none, its account's.
-    pub(crate) async fn or_of_account(&self, repository: RepositoryId, own: Recent) -> Recent {
-        match own.files.is_empty() {
-            true => self.of_account(repository).await,
-            false => own,
+    /// The files of a repository's record or, if it has none, its account's, which may have been read.
+    pub(crate) async fn or_of_account(
+        &self,
+        repository: RepositoryId,
+        own: Recent,
+        of_account: Option<Recent>,
+    ) -> Recent {
+        match (own.files.is_empty(), of_account) {
+            (true, Some(of_account)) => of_account,
+            (true, None) => self.of_account(repository).await,
+            (false, _) => own,
         }
+    }
+
+    /// The record of a repository's account, if the repository had no files when a push was last announced.
+    pub(crate) async fn of_account_if_needed(&self, repository: RepositoryId) -> Option<Recent> {
+        self.0.likely_recent.get(&repository).filter(|own| own.files.is_empty())?;
+        Some(self.of_account(repository).await)
     }
 
     /// The record of a repository's account.
@@ -226,23 +239,24 @@ impl Store {
             self.marked(&lengths),
             self.marked(&sizes)
         );
-        let (mut tried, mut lists) = (vec![repository], Vec::new());
+        let (mut tried, mut lists) = (BTreeSet::from([repository]), Vec::new());
         for files in [bases, in_account, of_length, of_size] {
             let enough = lists.len() + RELATED_REPOSITORIES;
-            for file @ FileId { repository: other, .. } in files {
-                if lists.len() < enough && !tried.contains(&other) {
-                    tried.push(other);
-                    if may_read(other).await {
-                        lists.push(async move {
-                            let beside = self.of_like_size(other.key(), size).await;
-                            let beside = beside.into_iter().filter(|it| *it != file);
-                            Vec::from_iter([file].into_iter().chain(beside))
-                        });
-                    }
-                }
+            let mut files = files.into_iter();
+            // Each answer takes trips, so as many repositories as are still wanted are asked about at once.
+            while lists.len() < enough && files.len() > 0 {
+                let mut is_new = |file: &FileId| tried.insert(file.repository);
+                let next = files.by_ref().filter(&mut is_new).take(enough - lists.len());
+                let list = async |file @ FileId { repository: other, .. }| {
+                    let (may, beside) =
+                        futures::join!(may_read(other), self.of_like_size(other.key(), size));
+                    let beside = beside.into_iter().filter(|it| *it != file);
+                    may.then(|| Vec::from_iter([file].into_iter().chain(beside)))
+                };
+                let asked = Vec::from_iter(next.map(list));
+                lists.extend(join_all(asked).await.into_iter().flatten());
             }
         }
-        let lists = join_all(lists).await;
         let in_turn = (0..FOREIGN_RELATIVES)
             .flat_map(|age| lists.iter().filter_map(move |files| files.get(age)));
         in_turn.take(FOREIGN_RELATIVES).copied().collect()

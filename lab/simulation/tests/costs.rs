@@ -22,10 +22,10 @@ fn pushes_and_migrated_files_keep_to_their_calls() {
     {
         for (protocol, cost) in pushes {
             let (calls, commits, waited_ms) = match (protocol, is_switched) {
-                (Protocol::WholeFile, true) => (25, 9, 220),
-                (Protocol::Xet, true) => (35, 9, 230),
-                (Protocol::WholeFile, false) => (37, 11, 370),
-                (Protocol::Xet, false) => (43, 11, 370),
+                (Protocol::WholeFile, true) => (25, 9, 205),
+                (Protocol::Xet, true) => (35, 9, 215),
+                (Protocol::WholeFile, false) => (37, 11, 305),
+                (Protocol::Xet, false) => (43, 11, 300),
             };
             assert!(cost.count(Call::is_of_metadata) <= calls, "too many calls:\n{cost}");
             assert!(cost.count(is_commit) <= commits, "too many commits:\n{cost}");

@@ -49,6 +49,7 @@ pub use self::pushed_commits::PushedCommit;
 pub use self::reader::GitReader;
 pub(crate) use self::recent::Tip;
 pub use self::refs::{GitRef, GitRefMove};
+pub(crate) use self::twins::GitTwin;
 use crate::tree::is_half_full;
 use crate::{Catalog, File, GitId, Result};
 
@@ -79,7 +80,7 @@ pub enum GitObject {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-enum Stored {
+pub(crate) enum Stored {
     Exact(GitKind, Cut),
     File(File),
     Amended(Amended, Cut),

@@ -47,7 +47,7 @@ impl Piece {
 
 /// At depth 0, `top` is the object. Otherwise it lists the pieces of what it would be one level lower.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Cut {
+pub(crate) struct Cut {
     depth: u8,
     top: Bytes,
 }

@@ -34,6 +34,11 @@ impl GitTwin {
     fn key(repository: RepositoryId, commit: CommitId) -> Key<Self> {
         repository.key().with(commit.0)
     }
+
+    /// Those of a commit's twin and of its own object. Git knows the commit if it has either.
+    pub(crate) fn keys(repository: RepositoryId, commit: CommitId) -> (Key<Self>, Key<Stored>) {
+        (Self::key(repository, commit), Stored::key(repository, commit.into()))
+    }
 }
 
 #[tessera_runtime::boxed]
@@ -46,9 +51,7 @@ impl Catalog {
     ) -> Result<Vec<Option<GitId>>> {
         let distinct = Vec::from_iter(BTreeSet::from_iter(commits.iter().copied()));
         let reads = distinct.chunks(READ_AT_ONCE).map(|some| async move {
-            let keys = some
-                .iter()
-                .map(|&id| (GitTwin::key(repository, id), Stored::key(repository, id.into())));
+            let keys = some.iter().map(|&id| GitTwin::keys(repository, id));
             let found = some.iter().zip(self.metadata.get_together(Vec::from_iter(keys)).await?);
             let ids = found
                 .map(|(&id, (twin, own))| twin.map(|it| it.value.0).or(own.map(|_| id.into())));

@@ -48,7 +48,11 @@ impl Store {
         let (earlier, own) = self.metadata().glance().get_together(keys).await.ok()?;
         let own = own.map(|it| it.value).unwrap_or_default();
         self.0.likely_recent.insert(repository, own.clone());
-        Some(Expectation { repository, earlier, recent: self.or_of_account(repository, own).await })
+        Some(Expectation {
+            repository,
+            earlier,
+            recent: self.or_of_account(repository, own, None).await,
+        })
     }
 
     /// Notes that files of these sizes are about to be sent, each with what is now at its path.

@@ -11,6 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join_all};
 use tessera_chunking::{Hash, Sha256};
 use tessera_metadata::Key;
 
@@ -100,11 +101,16 @@ impl Store {
             upload.pin_key(Sha256::of(format!("instalment {number}").as_bytes()).as_bytes())
         };
         let keys = (repository.key::<Expected>(), repository.key::<Recent>(), instalment_key(0));
-        let ((announced, own, first), bookmark) =
-            self.metadata().get_together((keys, upload.bookmark())).await?;
+        let (read, of_account) = futures::join!(
+            self.metadata().get_together((keys, upload.bookmark())),
+            self.of_account_if_needed(repository)
+        );
+        let ((announced, own, first), bookmark) = read?;
         let own = own.map(|own| own.value).unwrap_or_default();
-        let Expected { mut predecessors, largest_bytes, since } =
-            Expected::or_newest(announced, &self.or_of_account(repository, own.clone()).await);
+        let Expected { mut predecessors, largest_bytes, since } = Expected::or_newest(
+            announced,
+            &self.or_of_account(repository, own.clone(), of_account).await,
+        );
         let shares = predecessors.len().clamp(1, MAX_SHARES) as u64;
         let share = self.0.settings.instalment_bytes / shares;
         let count = largest_bytes.div_ceil(share).min(MAX_INSTALMENTS);
@@ -126,10 +132,16 @@ impl Store {
         };
         let mut guess = Guess { stretches: Vec::new(), instalment, sent_after };
         // A repository that has no files yet was given its account's.
-        for other in BTreeSet::from_iter(predecessors.iter().map(|file| file.repository)) {
-            if other != upload.repository && !may_read(other).await {
-                predecessors.retain(|file| file.repository != other);
-            }
+        let mut others = BTreeSet::from_iter(predecessors.iter().map(|file| file.repository));
+        others.remove(&repository);
+        let readable = join_all(others.iter().map(|other| may_read(*other)));
+        let has_relatives =
+            (next == Some(0) || repeats_first) && largest_bytes <= LARGEST_RELATIVE_BYTES;
+        let relatives =
+            has_relatives.then(|| self.relatives((repository, &own), largest_bytes, &may_read));
+        let (readable, relatives) = futures::join!(readable, OptionFuture::from(relatives));
+        for (other, _) in others.into_iter().zip(readable).filter(|(_, may)| !may) {
+            predecessors.retain(|file| file.repository != other);
         }
         for number in next.into_iter().chain(repeats_first.then_some(0)) {
             // A predecessor may be somewhat longer than what was announced.
@@ -138,11 +150,8 @@ impl Store {
             let stretch = |&file| Stretch { file, range: range.clone() };
             guess.stretches.extend(predecessors.iter().map(stretch));
         }
-        if (next == Some(0) || repeats_first) && largest_bytes <= LARGEST_RELATIVE_BYTES {
-            let relatives = self.relatives((repository, &own), largest_bytes, may_read).await;
-            let others = relatives.into_iter().filter(|file| !predecessors.contains(file));
-            guess.stretches.extend(others.map(|file| Stretch { file, range: 0..u64::MAX }));
-        }
+        let others = relatives.into_iter().flatten().filter(|file| !predecessors.contains(file));
+        guess.stretches.extend(others.map(|file| Stretch { file, range: 0..u64::MAX }));
         Ok(guess)
     }
 }

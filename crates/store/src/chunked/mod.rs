@@ -106,6 +106,11 @@ impl Store {
 }
 
 impl CheckedUploads {
+    /// Whether this node has pinned anything for the upload.
+    fn has(&self, upload: &Upload) -> bool {
+        self.0.contains_key(upload)
+    }
+
     /// The checks of those of the upload's pins that are among `standing`.
     fn of(&self, upload: &Upload, standing: &[StoredPin]) -> Checked {
         let mut checked = self.0.get(upload).map(|it| it.lock().clone()).unwrap_or_default();

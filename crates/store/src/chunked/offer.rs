@@ -21,6 +21,7 @@ use super::excerpt::{Excerpt, Offer, Source};
 use super::guess::{Guess, Stretch};
 use crate::manifest::PlacedRun;
 use crate::read::OpenPack;
+use crate::recent::OWN_RELATIVES;
 use crate::unresponsive_cells::Waiting;
 use crate::{
     Blocked, FileId, Locations, Manifest, PackRecord, Pin, Pinned, RepositoryId, Result, Root,
@@ -54,6 +55,9 @@ pub enum Reach {
     /// Also those that the upload probably resembles.
     Guesses,
 }
+
+/// Files with their roots, if they may be offered.
+type Roots = BTreeMap<FileId, Option<Root>>;
 
 /// A stretch of a file, and the runs that overlap it.
 struct Candidate {
@@ -91,11 +95,21 @@ impl Store {
                 Reach::Guesses => self.guess(upload, &may_read).await,
             }
         };
-        let (asked, guess) = futures::try_join!(self.around(upload, chunk, &may_read), guess)?;
+        // An upload's first answer is usually of the files that its announcement saw.
+        let mut likely = Vec::new();
+        if reach == Reach::Guesses && !self.0.checked_uploads.has(upload) {
+            let recent = self.likely_recent(upload.repository);
+            likely.extend(recent.files().iter().take(OWN_RELATIVES).map(|(file, _)| *file));
+        }
+        let (asked, guess, roots) = futures::try_join!(
+            self.around(upload, chunk, &may_read),
+            guess,
+            self.offerable_roots(upload.repository, likely)
+        )?;
         let stretches = asked.into_iter().chain(guess.stretches).collect();
         let sent = OptionFuture::from(guess.sent_after.map(|it| self.offer_sent(upload, it)));
         let (sent, excerpts) =
-            futures::join!(sent, self.offer_excerpts(upload, stretches, guess.instalment));
+            futures::join!(sent, self.offer_excerpts(upload, (stretches, roots), guess.instalment));
         let mut offered = excerpts?;
         offered.extend(sent.transpose()?.into_iter().flatten());
         Ok(offered)
@@ -104,7 +118,7 @@ impl Store {
     async fn offer_excerpts(
         &self,
         upload: &Upload,
-        stretches: Vec<Stretch>,
+        stretches: (Vec<Stretch>, Roots),
         instalment: Option<Key<Pin>>,
     ) -> Result<Vec<OfferedPack>> {
         let chosen = self.choose(upload.repository, stretches).await?;
@@ -119,38 +133,25 @@ impl Store {
     }
 
     /// The runs of as many of `stretches`, in order, as one answer can list. A run whose chunks
-    /// have all been chosen before is left out, so that its table need not be read.
+    /// have all been chosen before is left out, so that its table need not be read. Some `roots` may have been read.
     async fn choose(
         &self,
         own: RepositoryId,
-        mut stretches: Vec<Stretch>,
+        (stretches, mut roots): (Vec<Stretch>, Roots),
     ) -> Result<Vec<Candidate>> {
-        let files = stretches.iter().map(|stretch| stretch.file);
-        let files: Vec<_> =
-            files.filter(|file| file.repository == own).map(|file| file.sha256).collect();
-        // Otherwise anyone could make another file of a blocked one's chunks, and download that.
-        let keys = stretches
-            .iter()
-            .map(|it| Blocked::key(it.file.repository.partition(), &it.file.sha256));
-        let keys = Vec::from_iter(keys);
-        let (roots, blocked) = futures::try_join!(
-            self.patiently(|| self.roots(own, &files)),
-            self.patiently(|| self.metadata().get_many(&keys)),
-        )?;
-        stretches.retain(|it| {
-            blocked.iter().flatten().all(|entry| entry.value.sha256 != it.file.sha256)
+        let unread = stretches.iter().map(|it| it.file).filter(|it| !roots.contains_key(it));
+        let unread = Vec::from_iter(BTreeSet::from_iter(unread));
+        roots.extend(self.offerable_roots(own, unread).await?);
+        // Of files that share a short name, only one can be offered.
+        let mut named = BTreeMap::new();
+        let found = stretches.into_iter().filter_map(|Stretch { file, range }| {
+            let is_named = *named.entry(Source::from(file)).or_insert(file) == file;
+            Some(self.candidate(file.into(), roots[&file].clone().filter(|_| is_named)?, range))
         });
-        let roots = files.iter().zip(roots);
-        let mut own_roots = BTreeMap::new();
-        for (&sha256, root) in roots {
-            let file = FileId { repository: own, sha256 };
-            own_roots.entry(Source::from(file)).or_insert(root.map(|root| (file, root)));
-        }
-        let loads: Vec<_> =
-            stretches.into_iter().map(|it| self.candidate(it, &own_roots)).collect();
+        let loads = Vec::from_iter(found);
         let mut loaded = stream::iter(loads).buffered(LOADS_AT_ONCE);
         let (mut chosen, mut seen, mut chunks) = (Vec::new(), HashMap::<_, ChunkSet>::new(), 0);
-        while let Some(candidate) = loaded.try_next().await? {
+        while let Some(candidate) = loaded.next().await {
             let Some(mut candidate) = candidate else { continue };
             if !self.load_further_runs(&mut candidate).await {
                 continue;
@@ -195,23 +196,35 @@ impl Store {
         true
     }
 
-    /// There is none for a file that has gone, cannot be read, or shares its short name.
-    /// `own_roots` has those of the uploader's repository, which were read together.
-    async fn candidate(
-        &self,
-        Stretch { file, range }: Stretch,
-        own_roots: &BTreeMap<Source, Option<(FileId, Root)>>,
-    ) -> Result<Option<Candidate>> {
-        let source = Source::from(file);
-        let root = match own_roots.get(&source) {
-            Some(root) => root.clone(),
-            None => self.source_root(source).await?,
-        };
-        let root = root.filter(|(found, _)| *found == file);
-        let Some((_, root)) = root else { return Ok(None) };
-        let runs = self.offerable_runs(&root.manifest, range.clone(), FEW_RUNS).await;
+    /// The roots of these files. There is none for one that has gone or is blocked, or for one outside the
+    /// uploader's `own` repository whose short name leads to another.
+    async fn offerable_roots(&self, own: RepositoryId, files: Vec<FileId>) -> Result<Roots> {
+        // Otherwise anyone could make another file of a blocked one's chunks, and download that.
+        let block = |file: &FileId| Blocked::key(file.repository.partition(), &file.sha256);
+        let (own, others): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|it| it.repository == own);
+        let own_keys = own.iter().map(|it| (Root::key(it.repository, &it.sha256), block(it)));
+        let (own_keys, blocks) =
+            (Vec::from_iter(own_keys), Vec::from_iter(others.iter().map(block)));
+        let lookups = Vec::from_iter(others.iter().map(|&file| self.source_root(file.into())));
+        let (own_found, found, blocked) = futures::try_join!(
+            self.patiently(|| self.metadata().get_each(&own_keys)),
+            stream::iter(lookups).buffered(LOADS_AT_ONCE).try_collect::<Vec<_>>(),
+            self.patiently(|| self.metadata().get_many(&blocks)),
+        )?;
+        let own_found = own_found.into_iter().map(|(root, block)| (root.map(|it| it.value), block));
+        let found =
+            others.iter().zip(found).map(|(file, it)| Some(it.filter(|it| it.0 == *file)?.1));
+        let roots = own_found.chain(found.zip(blocked));
+        let roots = roots.map(|(root, block)| root.filter(|_| block.is_none()));
+        Ok(own.iter().chain(&others).copied().zip(roots).collect())
+    }
+
+    /// There is none for a file that cannot be read.
+    async fn candidate(&self, source: Source, root: Root, range: Range<u64>) -> Option<Candidate> {
+        let runs = self.offerable_runs(&root.manifest, range.clone(), FEW_RUNS).await?;
         let Root { manifest, locations, .. } = root;
-        Ok(runs.map(|runs| Candidate { source, manifest, locations, range, runs }))
+        Some(Candidate { source, manifest, locations, range, runs })
     }
 
     async fn offerable_runs(

@@ -146,12 +146,10 @@ impl Parts {
         let (upload, file) =
             (store.new_upload(self.repository), FileId { repository: self.repository, sha256 });
         let novelty = Novelty::of(&store.recent(self.repository).await, size);
-        let (secured, (), ()) = futures::join!(
-            upload.secure(draft),
-            store.advertise((file, size), samples, novelty),
-            store.note_recent(file, size),
-        );
-        let mut secured = secured?;
+        let secure =
+            async { futures::join!(upload.secure(draft), store.note_recent(file, size)).0 };
+        let mut secured =
+            store.advertise_beside(secure.boxed(), (file, size), samples, novelty).await?;
         secured.has_room = has_room;
         Ok(PinnedFile { sha256, secured })
     }

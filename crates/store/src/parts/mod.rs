@@ -202,8 +202,9 @@ impl Parts {
 
     /// Removes the parts and pins of an upload that has ended.
     pub async fn clear(&self) -> Result<()> {
-        self.store.metadata().delete_all(self.prefix()).await?;
-        Ok(self.store.metadata().delete_all(Pin::prefix(self.repository, self.upload)).await?)
+        let (metadata, pins) = (self.store.metadata(), Pin::prefix(self.repository, self.upload));
+        futures::try_join!(metadata.delete_all(self.prefix()), metadata.delete_all(pins))?;
+        Ok(())
     }
 
     /// Stores a part, in place of any with its number. `label` is called once the body has ended.

@@ -130,11 +130,13 @@ impl UploadRecords {
 
     /// Checks a pinned pack whose bytes are at hand, and stores it if any of it is missing. If it
     /// was `announced` as new, its record is not read unless it turns out to have one.
+    ///
+    /// It calls `written` when nothing is left to do but the commit of the record.
     pub(super) async fn store_pinned(
         &self,
         pack: &Pack,
-        announced: Option<Announced>,
-        provenance: Provenance,
+        (announced, provenance): (Option<Announced>, Provenance),
+        written: &(dyn Fn() + Sync),
     ) -> Result<()> {
         let (announced, provenance) = match self.store.provenance_if_moved(provenance) {
             Some(renewed) => (None, renewed),
@@ -188,6 +190,7 @@ impl UploadRecords {
                         }
                     };
                     Box::pin(self.store.add_second_copy(&mut candidate, pack)).await?;
+                    written();
                     match self.store.publish(&candidate, replaced.as_ref()).await? {
                         Published::Yes => {
                             self.store.remember_table(

@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use super::checked::RECENT;
 use super::{Origin, Secured, version_of};
+use crate::advertise::Novelty;
 use crate::manifest::Draft;
 use crate::purge::TICK;
 use crate::quota::Reservation;
@@ -42,6 +43,11 @@ pub(crate) struct RootSnapshot {
 impl RootSnapshot {
     pub(crate) fn has_root(&self) -> bool {
         self.earlier.is_some()
+    }
+
+    /// That of a new file of this size.
+    pub(crate) fn novelty(&self, size: u64) -> Novelty {
+        Novelty::of(self.recent.as_ref().map_or(&Recent::default(), |recent| &recent.value), size)
     }
 
     fn versions(&self) -> (Option<Version>, Option<Version>) {

@@ -12,6 +12,7 @@ use tessera_chunking::Hash;
 use tessera_formats::{ChunkSet, Pack};
 use tessera_metadata::{Key, Transaction, Version, Versioned};
 use tessera_runtime::{fault, random};
+use tokio::sync::Notify;
 
 use super::checked::CheckedPin;
 use super::{UploadRecords, version_of};
@@ -135,16 +136,26 @@ impl UploadRecords {
     ) -> Result<()> {
         // A mark skips a pin whose manifest has no record, so the manifest must come first.
         match &draft.pages {
-            Some(pages) => self.store_pinned(pages, None, provenance).await?,
+            Some(pages) => self.store_pinned(pages, (None, provenance), &|| ()).await?,
             None => self.check(draft, &self.store.own_chunks(&draft.root.manifest).await?).await?,
         }
-        if let Some(pack) = &draft.last_pack {
-            self.store_pinned(pack, announced, provenance).await?;
-        }
-        match listed {
-            Some(listed) => self.check(draft, &listed).await,
-            None => self.check(draft, &self.stored_chunks(draft).await?).await,
-        }
+        // Damage may be found while the last pack is written, so the others are checked only after that.
+        let written = Notify::new();
+        let store = async {
+            if let Some(pack) = &draft.last_pack {
+                self.store_pinned(pack, (announced, provenance), &|| written.notify_one()).await?;
+            }
+            written.notify_one();
+            Ok::<_, Error>(())
+        };
+        let check = async {
+            written.notified().await;
+            match listed {
+                Some(listed) => self.check(draft, &listed).await,
+                None => self.check(draft, &self.stored_chunks(draft).await?).await,
+            }
+        };
+        futures::try_join!(store, check.map(Ok))?.1
     }
 
     /// The chunks that a draft lists, apart from those of the pack that it has yet to store.
@@ -166,7 +177,7 @@ impl UploadRecords {
         let check_first = fault::planted("BUG_CHECK_BEFORE_PIN");
         let provenance = self.store.provenance_before_pin(self.repository);
         if check_first {
-            self.store_pinned(pack, None, provenance).await?;
+            self.store_pinned(pack, (None, provenance), &|| ()).await?;
         }
         let pins = [(&key, &Pin::of(Pinned::Packs(vec![pack.hash])))];
         let pin = self.pin_in(with_pin.unwrap_or(Transaction::new(key.partition())), &pins);
@@ -177,7 +188,7 @@ impl UploadRecords {
             self.store.patiently(|| self.store.commit(along.clone())).await?;
         }
         if !check_first {
-            self.store_pinned(pack, announced, provenance).await?;
+            self.store_pinned(pack, (announced, provenance), &|| ()).await?;
         }
         let chunks = [(pack.hash, pack.table.present())].into();
         self.checked.lock().add(CheckedPin::new(key, version, chunks));

@@ -106,12 +106,12 @@ impl<'a> ConcurrentImports<'a> {
         }
     }
 
-    /// Claims these chunks, each given with its offset, whose hints have just been `seen`. `false`
-    /// means that another import may have stored some by now, so the caller should look again.
-    pub(super) async fn claim(
+    /// Waits for an import that has claimed any of these chunks, whose hints have just been `seen`. Returns
+    /// whether there was one, in which case the caller should look again.
+    pub(super) async fn has_waited(
         &self,
         chunks: &[(Hash, u64)],
-        seen: &mut BTreeMap<Hash, SeenHint>,
+        seen: &BTreeMap<Hash, SeenHint>,
         ended: &mut Ended,
     ) -> Result<bool> {
         let hints = chunks.iter().filter_map(|(chunk, _)| seen.get(chunk)?.as_ref());
@@ -119,10 +119,19 @@ impl<'a> ConcurrentImports<'a> {
         for other in others {
             if other != self.file && !ended.contains(&other) && self.wait_for(other).await? {
                 ended.insert(other);
-                return Ok(false);
+                return Ok(true);
             }
         }
+        Ok(false)
+    }
 
+    /// Claims these chunks, each given with its offset, whose hints have just been `seen`. `false`
+    /// means that another import may have stored some by now, so the caller should look again.
+    pub(super) async fn claim(
+        &self,
+        chunks: &[(Hash, u64)],
+        seen: &mut BTreeMap<Hash, SeenHint>,
+    ) -> Result<bool> {
         let holders = Holders::new(self.store);
         let mut writes = BTreeMap::<_, (Transaction, Vec<_>)>::new();
         for (chunk, offset) in chunks {

@@ -5,7 +5,7 @@
 
 use std::iter;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::Stream;
@@ -46,7 +46,7 @@ pub(super) async fn cut(
     store: &Store,
     body: impl Stream<Item = Result<Bytes>>,
     (range, origin): (Range<u64>, Origin),
-    (predecessor, mut hasher): (Option<Root>, Option<Sha256Hasher>),
+    (predecessor, mut hasher): (&OnceLock<Root>, Option<Sha256Hasher>),
     chunks: mpsc::Sender<Cut>,
 ) -> Result<Option<Sha256Hasher>> {
     let counted = store.0.bodies.clone();
@@ -92,7 +92,7 @@ impl Cutter {
     async fn run(
         mut self,
         store: &Store,
-        predecessor: Option<Root>,
+        predecessor: &OnceLock<Root>,
         mut queue: mpsc::Receiver<Block>,
         out: mpsc::Sender<Cut>,
     ) -> Option<Sha256Hasher> {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
@@ -103,10 +103,15 @@ impl<'a> Finder<'a> {
         within_limit(self.follow(0, known)).await
     }
 
-    /// Starts with the `recent` files of the repository, or those of its account if it has none.
+    pub(super) fn repository(&self) -> RepositoryId {
+        self.records.repository
+    }
+
+    /// Starts with the `recent` files of the repository, or if it has none with those of its account, which
+    /// may have been read.
     pub(super) async fn begin_with_recent(
         &mut self,
-        recent: Recent,
+        (recent, of_account): (Recent, Option<Recent>),
         known: &mut Known,
     ) -> Result<()> {
         let repository = self.records.repository;
@@ -115,7 +120,7 @@ impl<'a> Finder<'a> {
         }
         within_limit(async {
             self.visited.insert(repository);
-            let recent = self.store.or_of_account(repository, recent).await;
+            let recent = self.store.or_of_account(repository, recent, of_account).await;
             self.open(recent.resembling(self.size).take(RECENT_SOURCES).collect(), 0).await?;
             self.follow(0, known).await
         })
@@ -158,6 +163,9 @@ impl<'a> Finder<'a> {
             later.extend(unknown_samples(window, start..self.size, known));
             start += bytes_in(window);
         }
+        // Such a file is about to write all its hints, beside its last pack. To claim some first would add a commit
+        // to its wait, and gain only if another import had the same new chunks at the same moment.
+        let is_ending_a_version = start == self.size && !self.own_sources().is_empty();
         for _ in 0..MAX_SEARCHES {
             within_limit(self.search((window, offset), &later, known, seen)).await?;
             let Some(other_imports) = self.other_imports else { break };
@@ -165,7 +173,17 @@ impl<'a> Finder<'a> {
             unknown.extend(later.iter().filter(|(chunk, _)| {
                 self.without_hints.contains(chunk) && known.place_of(chunk).is_none()
             }));
-            if other_imports.claim(&unknown, seen, &mut self.ended).await.unwrap_or(true) {
+            let is_done = async {
+                if other_imports.has_waited(&unknown, seen, &mut self.ended).await? {
+                    return Ok(false);
+                }
+                // A search asks about twice as many chunks as a file has hints.
+                unknown.retain(|(chunk, at)| {
+                    !is_ending_a_version && chunk.is_sampled_in(*at, self.size)
+                });
+                other_imports.claim(&unknown, seen).await
+            };
+            if is_done.await.unwrap_or(true) {
                 break;
             }
             self.without_hints.clear();
@@ -215,12 +233,17 @@ impl<'a> Finder<'a> {
                 seen.insert(*chunk, hint);
             }
         }
+        // A file that is still being imported has no root, however many of these hints name it.
+        let mut rootless = BTreeSet::new();
         for &(ref chunk, at) in &samples {
             let repository = self.records.repository;
             for holders in seen[chunk].iter().flat_map(|hint| hint.value.in_turn(repository)) {
                 if known.place_of(chunk).is_none() {
                     for (file, there) in holders {
-                        self.open(vec![file], there as i64 - at as i64).await?;
+                        if !rootless.contains(&file) {
+                            self.open(vec![file], there as i64 - at as i64).await?;
+                            rootless.extend(Some(file).filter(|file| !self.has_source(file)));
+                        }
                     }
                     self.follow(offset, known).await?;
                 }
@@ -263,25 +286,46 @@ impl<'a> Finder<'a> {
     /// Makes sources of those files that still exist. Only the first file to have a chunk gets its
     /// hint, so the newest like file of each repository that is met is taken too.
     async fn open(&mut self, mut files: Vec<FileId>, shift: i64) -> Result<()> {
-        for FileId { repository, .. } in files.clone() {
-            if self.size >= SMALLEST_FILE_BYTES && self.visited.insert(repository) {
-                let newest = self.store.recent(repository).await.of_like_size(self.size).next();
-                files.extend(newest.filter(|newest| !files.contains(newest)));
-            }
+        let (store, size) = (self.store, self.size);
+        let mut met = Vec::from_iter(files.iter().map(|file| file.repository));
+        met.retain(|it| size >= SMALLEST_FILE_BYTES && self.visited.insert(*it));
+        let mut roots =
+            BTreeMap::from_iter(self.roots_at_hand.drain(..).map(|(file, it)| (file, Some(it))));
+        let recent = join_all(met.into_iter().map(|repository| store.recent(repository)));
+        let (recent, read) = futures::join!(recent, self.read_roots(&files, &mut roots));
+        read?;
+        for newest in recent.iter().filter_map(|recent| recent.of_like_size(size).next()) {
+            files.extend(Some(newest).filter(|newest| !files.contains(newest)));
         }
+        self.read_roots(&files, &mut roots).await?;
         for source in self.sources.iter_mut().filter(|source| files.contains(&source.file)) {
             source.shift = shift;
         }
-        files.retain(|file| self.sources.iter().all(|source| source.file != *file));
-        let at_hand = BTreeMap::from_iter(self.roots_at_hand.drain(..));
-        let unread = files.iter().filter(|file| !at_hand.contains_key(file));
-        let keys = Vec::from_iter(unread.map(|file| Root::key(file.repository, &file.sha256)));
-        let mut read = self.store.metadata().get_many(&keys).await?.into_iter();
+        files.retain(|file| !self.has_source(file));
         for file in files {
-            let root = at_hand.get(&file).cloned().or_else(|| Some(read.next()??.value));
-            root.into_iter().for_each(|root| self.add_source(file, root, shift));
+            if let Some(Some(root)) = roots.remove(&file) {
+                self.add_source(file, root, shift);
+            }
         }
         Ok(())
+    }
+
+    /// Adds to `roots` those of `files` that are neither there nor sources.
+    async fn read_roots(
+        &self,
+        files: &[FileId],
+        roots: &mut BTreeMap<FileId, Option<Root>>,
+    ) -> Result<()> {
+        let unread = files.iter().filter(|it| !roots.contains_key(it) && !self.has_source(it));
+        let unread = Vec::from_iter(unread.copied());
+        let keys = Vec::from_iter(unread.iter().map(|it| Root::key(it.repository, &it.sha256)));
+        let read = self.store.metadata().get_many(&keys).await?;
+        roots.extend(unread.into_iter().zip(read.into_iter().map(|root| Some(root?.value))));
+        Ok(())
+    }
+
+    fn has_source(&self, file: &FileId) -> bool {
+        self.sources.iter().any(|source| source.file == *file)
     }
 
     fn add_source(&mut self, file: FileId, root: Root, shift: i64) {

@@ -1,5 +1,7 @@
 //! The write path for one part of a file. It is cut and placed as a file is, but gets no root.
 
+use std::sync::OnceLock;
+
 use bytes::Bytes;
 use futures::Stream;
 use tessera_chunking::Sha256Hasher;
@@ -7,6 +9,7 @@ use tokio::sync::mpsc;
 
 use super::concurrent_uploads::Stored;
 use super::part_boundaries::{Overhang, PartBoundaries};
+use super::windows::Windows;
 use super::{Writer, cut};
 use crate::manifest::Draft;
 use crate::upload::{Secured, UploadRecords};
@@ -44,12 +47,13 @@ pub(crate) async fn write_part(
     let mut writer = Writer::new(store, records, &stored, (guess.reach_bytes, Origin::User), None);
     (writer.offset, writer.seams) = (guess.offset, Some(PartBoundaries::new(size)));
     writer.is_hashed_later = hasher.is_none();
-    writer.finder.begin_at(guess, &mut writer.known).await?;
-    let (chunks, cut) = mpsc::channel(cut::MAX_BLOCKS_AHEAD);
-    let (hasher, ()) = futures::try_join!(
-        cut::cut(store, body, (0..size, Origin::User), (None, hasher), chunks),
-        writer.place_all(cut, None)
-    )?;
+    let ((chunks, cut), no_predecessor) = (mpsc::channel(cut::MAX_BLOCKS_AHEAD), OnceLock::new());
+    let place = async {
+        writer.finder.begin_at(guess, &mut writer.known).await?;
+        writer.place_all(Windows::new(cut)).await
+    };
+    let cutting = cut::cut(store, body, (0..size, Origin::User), (&no_predecessor, hasher), chunks);
+    let ((), hasher) = futures::try_join!(place, cutting)?;
 
     let Writer { mut known, inspector, finder, packer, tree, seams, .. } = writer;
     let overhangs = seams.expect("it was set above").overhangs;

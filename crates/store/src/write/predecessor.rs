@@ -2,6 +2,7 @@
 //!
 //! They only spare a search for boundaries, so nothing is pinned, and a failure costs only time.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use tessera_chunking::Hash;
@@ -14,21 +15,22 @@ const TIME_LIMIT: Duration = Duration::from_secs(2);
 
 pub(super) struct Predecessor<'a> {
     store: &'a Store,
-    /// Only if we cut that file ourselves: a client may cut anywhere.
-    root: Option<Root>,
+    /// The cutting does not wait until it has been found.
+    root: &'a OnceLock<Root>,
     next_offset: u64,
 }
 
 #[tessera_runtime::boxed]
 impl<'a> Predecessor<'a> {
-    pub(super) fn new(store: &'a Store, root: Option<Root>) -> Self {
-        Self { store, root: root.filter(|root| root.is_cut_here), next_offset: 0 }
+    pub(super) fn new(store: &'a Store, root: &'a OnceLock<Root>) -> Self {
+        Self { store, root, next_offset: 0 }
     }
 
     /// Its chunks around `offset`, if the last ones no longer reach far enough.
     pub(super) async fn chunks_near(&mut self, offset: u64) -> Option<Vec<(Hash, u32)>> {
-        let root =
-            self.root.as_ref().filter(|root| (self.next_offset..root.size).contains(&offset))?;
+        // A client may cut anywhere.
+        let root = self.root.get().filter(|root| root.is_cut_here);
+        let root = root.filter(|root| (self.next_offset..root.size).contains(&offset))?;
         self.next_offset = offset + REACH_BYTES;
         let near = offset.saturating_sub(REACH_BYTES)..root.size.min(offset + 2 * REACH_BYTES);
         let listing = tokio::time::timeout(TIME_LIMIT, self.store.list_chunks(root, near));

@@ -23,13 +23,15 @@ use tessera_metadata::{Key, Record, Transaction};
 use tessera_runtime::{Timestamp, fault};
 use tokio::sync::mpsc;
 
+use super::beginning::Beginning;
 use super::cut::{self, Cut, MAX_BLOCKS_AHEAD};
 use super::import_digest::ImportDigest;
+use super::windows::Windows;
 use super::{DeclaredFile, WriteOptions, Writer};
 use crate::hint::Source;
 use crate::manifest::Draft;
-use crate::upload::Secured;
-use crate::{Error, FileId, Origin, Pin, Recent, Result, Root, Store, UploadId};
+use crate::upload::{RootSnapshot, Secured};
+use crate::{Error, FileId, Origin, Pin, Result, Root, Store, UploadId};
 
 /// A file's progress is saved at most this often, since each time writes its whole manifest so far.
 const MAX_SAVES: u64 = 32;
@@ -144,13 +146,14 @@ impl Resumable {
         self.saved.as_ref().map(|(size, _)| *size)
     }
 
-    /// Gives every chunk of the file a place, and returns the file's SHA-256.
+    /// Gives every chunk of the file a place, and returns the file's SHA-256 and what its root will need.
     pub(super) async fn place_all(
         &mut self,
         writer: &mut Writer<'_>,
-        (size, predecessor, recent): (u64, Option<Root>, Recent),
+        beginning: Beginning<'_>,
         body: impl Stream<Item = Result<Bytes>>,
-    ) -> Result<Sha256> {
+    ) -> Result<(Sha256, RootSnapshot)> {
+        let Beginning { claim: DeclaredFile { size, .. }, predecessor, .. } = beginning;
         if let Some((_, prefix)) = &self.saved {
             replay(&prefix.root, writer).await?;
         }
@@ -159,18 +162,23 @@ impl Resumable {
         // The writer can look ahead only at what has been passed on to it.
         let (chunks, mut cut) = mpsc::channel(MAX_BLOCKS_AHEAD / 2);
         let place = async {
-            let mut recent = Some(recent);
+            let mut snapshot = None;
             loop {
                 let (passed, to_place) = mpsc::channel(MAX_BLOCKS_AHEAD / 2);
                 let stretch = writer.offset..writer.offset.saturating_add(interval);
-                futures::try_join!(
-                    pass_on(&self.trail, stretch, &mut cut, passed).map(Ok),
-                    writer.place_all(to_place, recent.take()),
-                )?;
+                let placing = async {
+                    match snapshot.take() {
+                        None => writer.place_from_start(beginning, to_place).await,
+                        Some(read) => writer.place_all(Windows::new(to_place)).await.map(|()| read),
+                    }
+                };
+                let passing = pass_on(&self.trail, stretch, &mut cut, passed).map(Ok);
+                let ((), read) = futures::try_join!(passing, placing)?;
                 let hashed = self.trail.prefix_at(writer.offset);
                 if writer.offset == size {
-                    return Ok(hashed.sha256());
+                    return Ok((hashed.sha256(), read));
                 }
+                snapshot = Some(read);
                 let runs = writer.packer.store_all(&mut writer.known).await?;
                 let progress = writer.offset - self.offset();
                 let prefix = Draft::new(runs, writer.offset, writer.tree.file_hash(), false)?;
@@ -180,7 +188,7 @@ impl Resumable {
             }
         };
         let cutting = cut::cut(store, body, (rest, Origin::Import), (predecessor, None), chunks);
-        Ok(futures::try_join!(cutting, place)?.1)
+        Ok(futures::try_join!(place, cutting)?.0)
     }
 
     /// Pins and checks a prefix of which `hashed` is the state, and then records both.

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tessera_chunking::{Hash, Sha256};
 use tessera_formats::ChunkSet;
 use tessera_metadata::{Key, Transaction};
@@ -14,6 +14,7 @@ use tessera_store::{
 };
 
 use crate::chunked::{chunks, stated, upload};
+use crate::faulty::on_one_cell;
 use crate::fixture::{
     MIB, assert_reads, claim, edited, noise, records, repository, store_with, write,
 };
@@ -54,12 +55,14 @@ async fn write_next(
     write(store, owner, first).await;
     let next = edited(first, MIB..2 * MIB, 2);
     let options = WriteOptions { like: vec![Sha256::of(first)], ..WriteOptions::default() };
+    // The clock is paused, and moves only once the write has nothing left to do but wait for its body.
+    let meanwhile = tokio::time::sleep(Duration::from_millis(1)).then(|()| meanwhile);
     let body = stream::once(meanwhile).map(|()| Ok::<_, Infallible>(Bytes::from(next.clone())));
     let written = store.write(owner, claim(&next), options, body).await;
     (next, written.map(|(_, root)| root))
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_write_whose_pin_has_gone_succeeds_only_if_its_chunks_have_not() {
     for is_swept in [false, true] {
         let (store, owner) = (store_with(settings()), repository("a"));
@@ -84,7 +87,7 @@ async fn a_write_whose_pin_has_gone_succeeds_only_if_its_chunks_have_not() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_write_that_has_lost_one_pin_keeps_the_other_until_it_has_pinned_again() {
     let ((engine, store), owner) = (LosesAReply::store(), repository("a"));
     let store = store.reopen(settings());
@@ -114,6 +117,22 @@ async fn a_quick_write_notices_damage_that_was_found_after_its_check() {
     let (store, owner) = (store_with(settings()), repository("a"));
     let find_damage = change_pack(&store, |record| Some(crate::fixture::with_damage(record, true)));
     let (_, written) = write_next((&store, owner), &noise(1, 4 * MIB), find_damage).await;
+    assert!(matches!(written, Err(Error::Gone { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_notices_damage_that_was_found_while_its_last_pack_was_written() {
+    let ((bucket, store), owner) = (on_one_cell(settings()), repository("a"));
+    let slow_down_and_find_damage = async {
+        *bucket.each_put_takes.lock() = Duration::from_secs(2);
+        let store = store.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            change_pack(&store, |record| Some(crate::fixture::with_damage(record, true))).await;
+        });
+    };
+    let (_, written) =
+        write_next((&store, owner), &noise(1, 4 * MIB), slow_down_and_find_damage).await;
     assert!(matches!(written, Err(Error::Gone { .. })));
 }
 

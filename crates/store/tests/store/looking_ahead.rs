@@ -12,24 +12,30 @@ use tessera_metadata::engine::{Change, Engine, Entry, Verdict};
 use tessera_metadata::{MemoryEngine, Metadata, Partition, Record, Result};
 use tessera_objects::Objects;
 use tessera_store::{FileId, Hint, Settings, Store};
+use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::{MIB, assert_reads, cold, noise, repository, unique_bytes};
 use crate::resuming::body;
 
-const TRIP: Duration = Duration::from_millis(50);
+pub(crate) const TRIP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-struct Far {
+pub(crate) struct Far {
     near: MemoryEngine,
     /// When calls about hints were made.
     trips: Mutex<BTreeSet<Instant>>,
+    /// While it is locked for writing, commits of hints are held back.
+    pub(crate) frost: RwLock<()>,
+}
+
+fn is_of_hints(key: Option<&Bytes>) -> bool {
+    key.is_some_and(|it| it.starts_with(Hint::TABLE.as_bytes()))
 }
 
 impl Far {
     async fn travel(&self, key: Option<&Bytes>) {
-        let is_of_hints = key.is_some_and(|it| it.starts_with(Hint::TABLE.as_bytes()));
-        self.trips.lock().extend(is_of_hints.then(Instant::now));
+        self.trips.lock().extend(is_of_hints(key).then(Instant::now));
         sleep(TRIP).await;
     }
 }
@@ -51,12 +57,16 @@ impl Engine for Far {
     }
 
     async fn commit(&self, partition: Partition, change: Change) -> Result<Verdict> {
-        self.travel(change.writes.first().map(|(key, _)| key)).await;
+        let key = change.writes.first().map(|(key, _)| key);
+        self.travel(key).await;
+        if is_of_hints(key) {
+            drop(self.frost.read().await);
+        }
         self.near.commit(partition, change).await
     }
 }
 
-fn far_store() -> (Arc<Far>, Store) {
+pub(crate) fn far_store() -> (Arc<Far>, Store) {
     let far = Arc::new(Far::default());
     let store =
         Store::new(Metadata::new(far.clone(), 4), Objects::in_memory(), Settings::default());

@@ -26,4 +26,5 @@ mod resuming;
 mod second_copies;
 mod standing_still;
 mod steered;
+mod trips;
 mod unanswered;
