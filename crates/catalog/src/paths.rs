@@ -180,7 +180,7 @@ impl Catalog {
 
     /// The twins of these objects: files at another path than [`Self::paths_of`] gives, inline files of a branch, and every
     /// place at which an object has been named `since` a token was shown it. A key that is no valid path is always one, since no
-    /// listing of files shows it.
+    /// listing of files shows it. An inline file whose text is a pointer counts as the object that it names.
     pub async fn find_twins(
         &self,
         repository: RepositoryId,
@@ -195,15 +195,27 @@ impl Catalog {
             Twin { sha256, reference, path, is_inline: false, is_listed_now }
         });
         let keys = Vec::from_iter(keys);
-        let (mut seen, mut held) = (BTreeSet::new(), BTreeMap::new());
+        let (mut seen, mut held, mut short) = (BTreeSet::new(), BTreeMap::new(), Vec::new());
         for (name, head) in refs.iter().filter(|(name, _)| !matches!(name, RefName::Other(_))) {
-            let tree = self.tree(repository, head.tree);
+            let (tree, mut bytes) = (self.tree(repository, head.tree), 0);
             tree.visit_unseen(&mut seen, usize::MAX, |path, file| {
+                if file.may_be_a_pointer() {
+                    bytes += 4 * size_of::<Sha256>() + path.len();
+                    short.push((file.sha256, path.to_owned(), name));
+                }
                 if objects.contains(&file.sha256) {
                     held.entry((file.sha256, path.to_owned(), !file.lfs)).or_insert(name.clone());
                 }
             })
             .await?;
+            tessera_runtime::charge(bytes).await;
+        }
+        let pointers =
+            self.inline_pointers(repository, short.iter().map(|it| it.0).collect()).await?;
+        for (pointer, path, name) in short {
+            if let Some(&sha256) = pointers.get(&pointer).filter(|it| objects.contains(it)) {
+                held.entry((sha256, path, false)).or_insert(name.clone());
+            }
         }
         let in_use = Vec::from_iter(held.keys().map(|(sha256, ..)| *sha256));
         let listed = self.paths_from(repository, refs.clone(), &in_use).await?;

@@ -105,11 +105,22 @@ impl Catalog {
         repository: RepositoryId,
         inline: BTreeSet<Sha256>,
     ) -> Result<BTreeSet<Sha256>> {
-        let mut large = BTreeSet::new();
+        Ok(self.inline_pointers(repository, inline).await?.into_values().collect())
+    }
+
+    /// The same, each under the hash of its pointer.
+    pub(crate) async fn inline_pointers(
+        &self,
+        repository: RepositoryId,
+        inline: BTreeSet<Sha256>,
+    ) -> Result<BTreeMap<Sha256, Sha256>> {
+        let mut large = BTreeMap::new();
         for some in Vec::from_iter(inline).chunks(READ_AT_ONCE) {
             let roots = self.store.roots(repository, some).await?.into_iter().flatten();
             let texts = self.store.read_together(&Vec::from_iter(roots)).await?;
-            large.extend(texts.iter().filter_map(|text| Some(File::pointed_to_by(text)?.0)));
+            let pointed =
+                texts.iter().filter_map(|text| Some((File::pointed_to_by(text)?.0, text)));
+            large.extend(pointed.map(|(sha256, text)| (Sha256::of(text), sha256)));
         }
         Ok(large)
     }

@@ -111,3 +111,16 @@ async fn a_file_that_version_0_1_committed_to_a_newer_repository_has_its_path() 
     world.store.metadata().delete_all(id.key::<IndexEntry>()).await.unwrap();
     assert_eq!(path_of(&world, id, file).await.as_deref(), Some("main:a"));
 }
+
+#[tokio::test]
+async fn an_inline_pointer_is_a_twin_of_the_object_that_it_names() {
+    let world = World::new().await;
+    let (catalog, repository) = (&world.catalog, &world.repository);
+    let objects = [b"weights", b"another"].map(|it| tessera_chunking::Sha256::of(it));
+    let text = world.upload(&format!("\n{}", tessera_catalog::lfs_pointer(objects[0], 7))).await;
+    catalog.commit(repository, &proposal([put("pointer", text)])).await.unwrap();
+    let mut since = tessera_catalog::SinceListing::of(tessera_catalog::Digest::of("token"));
+    let twins = catalog.find_twins(repository.id, &objects.into(), &mut since).await.unwrap();
+    let twins = Vec::from_iter(twins.iter().map(|it| (it.sha256, &*it.path)));
+    assert_eq!(twins, [(objects[0], "pointer")]);
+}
