@@ -118,6 +118,14 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         self.open_cell(cell).map(|open| open.health.backlog()).unwrap_or_default()
     }
 
+    /// How long it takes to store so many zeros under `key`. That does not count as a write that its cell has taken.
+    pub async fn time_a_write(&self, key: &ObjectKey, bytes: u64) -> Result<Duration> {
+        self.confirm_once(key.cell).await?;
+        let began = tokio::time::Instant::now();
+        self.open_cell(key.cell)?.bucket.put(&key.name, vec![0; bytes as usize].into()).await?;
+        Ok(began.elapsed())
+    }
+
     /// Has a cell count as stalled for a while, since it has failed to answer something other than a write.
     pub fn avoid(&self, cell: Cell) {
         self.open_cell(cell).iter().for_each(|open| open.health.avoid());

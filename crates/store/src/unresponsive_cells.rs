@@ -1,7 +1,7 @@
 //! Keeps uploads from waiting for a cell that does not answer, when another could take their bytes.
 //!
 //! An upload can do without any stored chunk, by storing it anew. So nothing rests on this: to take
-//! a sound cell for a silent one costs only space.
+//! a sound cell for a silent one costs only space. But it would cost a pack its second copy, so that asks again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -145,9 +145,18 @@ impl Store {
         if !objects.cells().any(|other| other != cell && objects.is_writable(other)) {
             return false;
         }
-        if self.0.silences.recent().contains(&cell) {
-            return true;
+        self.0.silences.recent().contains(&cell) || self.fails_to_answer(object).await
+    }
+
+    /// Renews or ends the verdict that an object's cell is silent, if there is one.
+    pub(crate) async fn review_silence(&self, object: &ObjectKey) {
+        if self.0.silences.recent().contains(&object.cell) {
+            self.fails_to_answer(object).await;
         }
+    }
+
+    async fn fails_to_answer(&self, object: &ObjectKey) -> bool {
+        let (objects, cell) = (self.objects(), object.cell);
         let longest =
             if objects.layout().copies > 1 { LONGEST_ANSWER_OF_TWO } else { LONGEST_ANSWER };
         let has_answered = match timeout(longest, objects.exists(object)).await {
@@ -155,7 +164,12 @@ impl Store {
             answer => answer.is_ok(),
         };
         if !has_answered {
-            tracing::warn!(cell = cell.0, "a cell does not answer, so uploads reuse nothing in it");
+            if !self.0.silences.recent().contains(&cell) {
+                tracing::warn!(
+                    cell = cell.0,
+                    "a cell does not answer, so uploads reuse nothing in it"
+                );
+            }
             objects.avoid(cell);
         }
         self.0.silences.note(cell, has_answered);

@@ -23,6 +23,7 @@ pub(crate) struct Faulty {
     bucket: MemoryBucket,
     pub(crate) next_put: Mutex<Option<Harm>>,
     pub(crate) each_put_takes: Mutex<Duration>,
+    pub(crate) each_kib_put_takes: Mutex<Duration>,
     /// If there is one, writes take their time in turn.
     pub(crate) queue: Mutex<Option<Arc<Semaphore>>>,
     pub(crate) each_get_takes: Mutex<Duration>,
@@ -40,7 +41,8 @@ impl Bucket for Faulty {
     async fn put(&self, name: &str, payload: Payload) -> Result<()> {
         let queue = self.queue.lock().clone();
         let _turn = OptionFuture::from(queue.map(Semaphore::acquire_owned)).await;
-        let delay = *self.each_put_takes.lock();
+        let kib = (payload.content_length() >> 10) as u32;
+        let delay = *self.each_put_takes.lock() + *self.each_kib_put_takes.lock() * kib;
         if !delay.is_zero() {
             sleep(delay).await;
         }

@@ -75,3 +75,33 @@ async fn every_file_of_a_burst_has_both_copies_while_the_slower_cell_gets_furthe
         assert_eq!(Vec::from_iter(packs.iter().map(|it| it.copies().count())), [2; 12]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_has_both_copies_while_other_nodes_take_most_of_the_link() {
+    let _simulation = simulation::enter(1, None);
+    let slow = Faulty::default();
+    *slow.each_kib_put_takes.lock() = Duration::from_millis(20);
+    let objects = Objects::new(Owner::default(), vec![Arc::new(Faulty::default()), Arc::new(slow)]);
+    objects.adopt(Layout { edition: 1, copies: 2, ..Layout::default() }).unwrap();
+    let store = Store::new(Metadata::in_memory(4), objects, Settings::default());
+    let file = noise(1, 2 * MIB);
+    write_as(&store, repository("a"), claim(&file), WriteOptions::default(), &file).await.unwrap();
+    let packs = records::<PackRecord>(&store).await;
+    assert_eq!(Vec::from_iter(packs.iter().map(|it| it.copies().count())), [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_cell_gets_its_copies_as_soon_as_an_outage_is_over() {
+    let _simulation = simulation::enter(1, None);
+    let slow = Arc::new(Faulty::default());
+    let objects = Objects::new(Owner::default(), vec![Arc::new(Faulty::default()), slow.clone()]);
+    objects.adopt(Layout { edition: 1, copies: 2, ..Layout::default() }).unwrap();
+    let store = Store::new(Metadata::in_memory(4), objects, Settings::default());
+    for (seed, put, get) in [(1, HOUR, HOUR), (2, Duration::from_secs(6), Duration::ZERO)] {
+        (*slow.each_put_takes.lock(), *slow.each_get_takes.lock()) = (put, get);
+        let (file, options) = (noise(seed, MIB), WriteOptions::default());
+        write_as(&store, repository("a"), claim(&file), options, &file).await.unwrap();
+    }
+    let packs = records::<PackRecord>(&store).await;
+    assert_eq!(packs.iter().map(|it| it.copies().count()).sum::<usize>(), 1 + 2);
+}
