@@ -8,7 +8,7 @@
 //! |---|---|
 //! | Whose is a token? | `tokens`, `new_tokens`, `read_budget`, `stored_tokens`, `name_conflicts`, `landmarks`, `earlier_tokens` |
 //! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations`, `rechecks`, `own_lists` |
-//! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `due_trials`, `swept_lists`, `unsupported_scopes` |
+//! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `due_trials`, `long_rounds`, `swept_lists`, `unsupported_scopes` |
 //! | Has it ended? | `revocations`, `revalidation`, `single_losses`, `suspect_refusals`, `outage` |
 //! | May the operator lower its user's role? | `roles` |
 
@@ -18,6 +18,7 @@ mod earlier_tokens;
 pub(crate) mod first_uses;
 mod landmarks;
 mod late_trials;
+mod long_rounds;
 pub(crate) mod name_conflicts;
 pub(crate) mod new_tokens;
 mod outage;

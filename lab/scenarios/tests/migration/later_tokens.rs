@@ -65,6 +65,29 @@ async fn a_later_token_costs_no_read_of_its_owners_repositories_or_of_every_part
     Ok(())
 }
 
+#[tokio::test]
+async fn a_second_gateway_does_not_repeat_a_long_round() -> Result<()> {
+    let setup = Setup { legacy: &["--user=cat:hf_cat:lab"], ..Setup::default() };
+    let world = World::with(setup).await?;
+    secret(&world, "lab/a").await?;
+    for number in 0..200 {
+        world.direct(&format!("lab/m{number}")).create(true).await?;
+    }
+    world.migrate(&["start"]).await?;
+    world.migrate(&["wait"]).await?;
+    world.migrate(&["request-rate", "1"]).await?;
+    let (first, second) = (&world.gateway, world.another_gateway().await?);
+    show(&world, CAT).await?;
+    // The first commit is counted as it begins.
+    let is_leased = async || Ok(calls(first, "migration-long-round", "get").await? > 1);
+    eventually("the lease has been renewed", is_leased).await?;
+    let model = through(&world, CAT, "lab/a").at(&second.url);
+    model.client().get("/api/whoami-v2").await?;
+    ensure_readable(&model).await?;
+    assert_eq!(calls(&second, "migration-swept", "").await?, 0);
+    Ok(())
+}
+
 /// Dan's token has been tried, at a time when only `lab/a` had switched. The others have switched since.
 async fn after_dan() -> Result<(World, Liar)> {
     let (world, liar) = with_three().await?;
