@@ -21,7 +21,7 @@
 byte allowed;                    /* by the hub, in this repository */
 byte at_first, lately;           /* the same before it was lowered, and a lifetime ago */
 byte left = WRITE;               /* what an examination after that has left the token */
-bool has_lost, is_switched, is_marked, hub_is_off, has_copy;
+bool has_stranger, has_lost, is_switched, is_marked, hub_is_off, has_copy;
 bool is_six, is_entered, is_whole;   /* the format level, and the swept list */
 bool is_listed;                  /* under its owner */
 /* The token's record. `known` is the most that it has where it is untried under the owner, and `named` in this
@@ -37,7 +37,8 @@ byte cached, cached_in_copy;     /* what a gateway's copy of that record allows,
 #define GIVEN_IN_COPY (named < READ -> 0 : MIN(rights, known))
 #endif
 #define IS_OLD (lately < at_first)  /* before that, the gateway may go by the trials alone */
-#define ENTER if :: is_six -> is_entered = true :: else fi
+#define ENTER if :: !is_listed && !has_stranger -> if :: is_whole -> is_entered = true :: else fi \
+                 :: is_six -> is_entered = true :: !is_six fi
 #define READ_RECORD atomic { cached = GIVEN; cached_in_copy = GIVEN_IN_COPY }
 
 proctype worker() {
@@ -124,6 +125,9 @@ inline end_round() {
 /* The round of another token, which may complete the list. */
 proctype stranger() {
   bool is_missed, was_six;
+#ifndef BUG_ROUND_OF_AN_UNLISTED_TOKEN
+  has_stranger = true;
+#endif
   find_due();
   atomic { is_missed = false; was_six = false }
 }

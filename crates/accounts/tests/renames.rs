@@ -2,7 +2,7 @@
 
 use tessera_accounts::{Access, Account, Accounts, ReportedRights, Scope};
 use tessera_chunking::Sha256;
-use tessera_metadata::Metadata;
+use tessera_metadata::{Key, Metadata, Partition, Record};
 
 const READ: Option<Access> = Some(Access::Read);
 const WRITE: Option<Access> = Some(Access::Write);
@@ -76,15 +76,22 @@ async fn a_limit_on_a_user_who_is_not_the_hubs_needs_no_settling() {
     assert!(!lab.is_unsettled().await);
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
+struct IndexEntry;
+
+impl Record for IndexEntry {
+    const TABLE: &'static str = "limited-member";
+}
+
 #[tokio::test]
 async fn a_node_that_starts_finds_the_limits_from_before_and_after_their_index() {
     let metadata = Metadata::in_memory(4);
     let start = || Accounts::new(metadata.clone(), []);
     let is_unsettled =
         async |name: &str| start().has_unsettled_limit(|it| it == name).await.unwrap();
-    assert!(!metadata.has_format(tessera_metadata::FormatLevel::SIX).await.unwrap());
     start().remove_member("lab", "bob").await.unwrap();
-    metadata.raise_format_level().await.unwrap();
+    // An earlier release made no entry.
+    metadata.delete_all(Key::<IndexEntry>::new(Partition(0))).await.unwrap();
     assert!(!is_unsettled("acme").await);
     start().remove_member("acme", "cat").await.unwrap();
     assert!(is_unsettled("lab").await && is_unsettled("acme").await);

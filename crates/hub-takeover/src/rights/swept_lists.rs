@@ -1,9 +1,9 @@
 //! Lists, in each owner's partition, the repositories whose sweep has begun (`models/lazy_rights.pml`). Those are
 //! the ones on which a token that gains rights must be tried, and their own records lie in every partition.
 //!
-//! Invariant: a sweep enters its repository before it reads the tokens, and no entry is ever removed. So once a
-//! swept list is whole, whoever records a gain and then reads it finds every repository whose sweep may have missed
-//! that gain.
+//! Invariant: a sweep enters its repository before it reads the tokens, unless nobody can have begun to complete the
+//! list, and no entry is ever removed. So once a list is whole, whoever records a gain and then reads it finds every
+//! repository whose sweep may have missed that gain.
 
 use std::collections::BTreeMap;
 
@@ -63,6 +63,10 @@ impl<'a> SweptList<'a> {
     pub(super) async fn complete(&self, all: &[Repository]) -> Result<()> {
         self.enter(all).await?;
         Ok(self.metadata.put(&self.prefix, &Entry::IsWhole).await?)
+    }
+
+    pub(super) async fn is_whole(&self) -> Result<bool> {
+        Ok(self.metadata.get(&self.prefix).await?.is_some())
     }
 
     /// `None` unless it is whole.
