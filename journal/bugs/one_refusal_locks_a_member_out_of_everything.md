@@ -1,0 +1,15 @@
+# One refusal locked a member out of everything
+
+**How it showed.** After the switch, the hub took one repository from a member. His token then lost every private repository, his own and those made in Tessera too, and could create none.
+
+**Found by.** A test of the fixes to legacy rights, after release 0.4.
+
+**Cause.** A refusal had the token examined, and mixed answers under one owner meant a limit of unknown extent, which leaves no right where Tessera has authority.
+
+**Fix.** A token that has passed its trial in a repository had no limit there. If the hub later refuses it that one, and allows others of the same organisation, the token is tried everywhere again and loses what is refused.
+It gets that back if the hub relents. A refusal under the user's own name, or in half of an organisation's repositories, is still a limit. So is one in a repository where the token has never passed.
+
+Nothing tells such a member from a token that the hub narrows in silence to most of an organisation and all of its user's own. That token now keeps what was made in Tessera.
+A restore from before the loss takes the token to be limited, as it did.
+
+**Test.** `single_losses.rs`, and the retrial in `models/lazy_rights.pml`.
