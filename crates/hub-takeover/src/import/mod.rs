@@ -36,6 +36,7 @@ use crate::work::queue::Queue;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tessera_catalog::Catalog;
+use tessera_jobs::queue::Notice;
 use tessera_legacy::LegacyHub;
 use tessera_metadata::Metadata;
 use tessera_migration::Waivers;
@@ -242,7 +243,7 @@ impl RepositoryImporter {
         if !self.metadata.commit(transaction).await?.is_committed() {
             return Err(Error::Overtaken);
         }
-        Ok(self.queue.announce([repository.partition()].into()).await?)
+        Ok(self.queue.post(&[Notice::of_long_job(repository.partition(), bytes_left)]).await?)
     }
 
     /// Makes `transaction` store a strand and queue its task, which must be announced afterwards.

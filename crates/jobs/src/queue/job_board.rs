@@ -35,6 +35,8 @@ const POLLS_PER_PATROL: u32 = 8;
 pub(super) const PAGE_NOTICES: usize = 16;
 /// Before any real time, and after any demand.
 pub(super) const AT_ONCE: Timestamp = Timestamp(1);
+/// The dates up to this all mean "at once". They put the notices of long jobs in order, the longest first.
+const LAST_AT_ONCE: Timestamp = Timestamp(AT_ONCE.0 + u64::BITS as u64);
 
 /// A record that a queue has a job. Notices sort by when it is due.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +58,21 @@ impl<T: Task> Notice<T> {
     /// A job of this partition is due then.
     pub fn at(due: Timestamp, partition: Partition) -> Self {
         Self { due, partition: partition.0, in_demand: None, is_pressing: false }
+    }
+
+    /// A job of this partition is due at once, and has so many bytes left.
+    pub fn of_long_job(partition: Partition, bytes_left: u64) -> Self {
+        Self::at(Timestamp(AT_ONCE.0 + 1 + u64::from((bytes_left | 1).leading_zeros())), partition)
+    }
+
+    /// Its place among those that are due. Short jobs come first, since they make and end the long ones.
+    pub(super) fn rank(&self) -> Timestamp {
+        if self.due <= LAST_AT_ONCE { self.due } else { AT_ONCE }
+    }
+
+    /// Whether it says that a job is due then.
+    pub(super) fn says(&self, due: Option<Timestamp>) -> bool {
+        due == Some(self.due) || due == Some(AT_ONCE) && self.due <= LAST_AT_ONCE
     }
 
     /// Users are waiting for the jobs of this subject.

@@ -129,6 +129,13 @@ impl<'a, T: Task> Scheduler<'a, T> {
             (Reverse(job.urgency()), need, Reverse(job.task.bytes_left()), random::<u32>())
         })?;
         let (key, job) = self.candidates.swap_remove(index);
+        // The other long ones are better left to workers that have none, and will soon have been taken.
+        if self.are_few_waiting && self.handle.worker_count() > 1 && job.value.task.bytes_left() > 0
+        {
+            self.candidates.retain(|(_, other)| {
+                other.value.task.bytes_left() == 0 || other.value.demand().is_some()
+            });
+        }
         self.handed_out.push((key.clone(), job.version, Instant::now()));
         Some((key, job))
     }
@@ -206,9 +213,7 @@ impl<'a, T: Task> Scheduler<'a, T> {
                 }
                 None => Some(AT_ONCE),
             };
-            moves.extend(
-                notices.into_iter().filter(|it| Some(it.value.due) != due).map(|it| (it, due)),
-            );
+            moves.extend(notices.into_iter().filter(|it| !it.value.says(due)).map(|it| (it, due)));
             if let Some(cursor) = self.keep_from(page, capacity).filter(|_| queue.1.is_none()) {
                 self.cursors.insert(queue, cursor);
             }
@@ -245,7 +250,7 @@ impl<'a, T: Task> Scheduler<'a, T> {
             self.notice_cursor = notices.last().map(|last| last.value.clone());
         }
         notices.sort_by_cached_key(|notice| {
-            (!notice.value.is_pressing, !is_of_demand(notice), random::<u32>())
+            (!notice.value.is_pressing, notice.value.rank(), random::<u32>())
         });
         // Each of the board's workers should follow a notice once in this time, and so this one only by chance.
         let spacing = took * READS_BETWEEN_FOLLOWERS * rivals;
