@@ -56,6 +56,16 @@ pub(super) async fn resolve(
     }
     let etag = format!("\"{}\"", resolved.file.etag());
     bridge::refuse_other_version(&headers, &etag, resolved.file.size)?;
+    // A HEAD may only be checking its client's cache. That wastes one short read, of a file that is in use.
+    // It begins before the notes for old clients, which take a read and a commit.
+    if let Some(sha256) = resolved.file.lfs {
+        let file = FileId { repository: resolved.repository, sha256 };
+        match RequestedRange::of(&headers, resolved.file.size) {
+            RequestedRange::Whole => hub.prefetch(file, None),
+            RequestedRange::One(range) => hub.prefetch(file, Some(range)),
+            RequestedRange::Several(_) | RequestedRange::Nothing => {}
+        }
+    }
     let request = ResolveRequest {
         hub,
         caller: &caller,
@@ -70,14 +80,6 @@ pub(super) async fn resolve(
         Verdict::Refuse(refusal) => return Ok(refusal),
     };
     let Resolved { repository, commit, file, ticket, receipt } = resolved;
-    // A HEAD may only be checking its client's cache. That wastes one short read, of a file that is in use.
-    if let Some(sha256) = file.lfs {
-        match RequestedRange::of(&headers, file.size) {
-            RequestedRange::Whole => hub.prefetch(FileId { repository, sha256 }, None),
-            RequestedRange::One(range) => hub.prefetch(FileId { repository, sha256 }, Some(range)),
-            RequestedRange::Several(_) | RequestedRange::Nothing => {}
-        }
-    }
     let always = [
         ("x-repo-commit", commit.to_string()),
         ("x-linked-etag", etag),
