@@ -60,7 +60,7 @@ impl<K: Copy + Ord + Hash> MemoryCache<K> {
     /// resident and idle.
     ///
     /// A new entry stays until it is [read](Self::mark_read), however unpopular it is, unless that
-    /// takes long or a fifth of the cache is unread.
+    /// takes long or [too much](Self::unread_bytes) is unread.
     pub fn insert(&self, key: K, bytes: Bytes) {
         self.shard(&key).insert(key, bytes);
     }
@@ -68,6 +68,12 @@ impl<K: Copy + Ord + Hash> MemoryCache<K> {
     /// Says that the reader for whom an entry was inserted has had it.
     pub fn mark_read(&self, key: &K) {
         self.shard(key).mark_read(key);
+    }
+
+    /// About how much waits for its reader, and how much may. Beyond that, the oldest of it can be evicted.
+    pub fn unread_bytes(&self) -> (u64, u64) {
+        let (any, count) = (self.shards[0].lock(), self.shards.len() as u64);
+        (any.unread_bytes * count, any.most_unread_bytes() * count)
     }
 
     /// How much the cache holds now.

@@ -27,6 +27,8 @@ const BYTES_PER_REMEMBERED_KEY: u64 = (64 << 10) / 8;
 const WINDOW_DIVISOR: u64 = 10;
 /// Unread entries may evict popular ones until they have this part of it.
 const UNREAD_DIVISOR: u64 = 5;
+/// A small cache gives them up to half, until they have what a few downloads read ahead.
+const LEAST_UNREAD_BYTES: u64 = 16 << 20;
 /// After this long, an entry's reader has probably left.
 const LONGEST_UNREAD: Duration = Duration::from_secs(10);
 
@@ -39,7 +41,7 @@ pub(super) struct Shard<K> {
     recent: VecDeque<K>,
     /// The least popular first. A score here is raised to its entry's only when it comes first.
     popular: BinaryHeap<Reverse<(Score, K)>>,
-    unread_bytes: u64,
+    pub(super) unread_bytes: u64,
     /// Of the unread and the recent.
     window_bytes: u64,
     pub(super) used_bytes: u64,
@@ -116,10 +118,13 @@ impl<K: Copy + Ord + Hash> Shard<K> {
         }
     }
 
+    pub(super) fn most_unread_bytes(&self) -> u64 {
+        (self.capacity_bytes / UNREAD_DIVISOR).max(LEAST_UNREAD_BYTES.min(self.capacity_bytes / 2))
+    }
+
     fn make_room(&mut self) {
         while let Some((_, &(key, since))) = self.unread.first_key_value()
-            && (self.unread_bytes > self.capacity_bytes / UNREAD_DIVISOR
-                || since.elapsed() > LONGEST_UNREAD)
+            && (self.unread_bytes > self.most_unread_bytes() || since.elapsed() > LONGEST_UNREAD)
         {
             self.mark_read(&key);
         }

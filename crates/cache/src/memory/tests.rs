@@ -10,13 +10,18 @@ const CAPACITY_BYTES: u64 = 101 * USUAL_ENTRY_BYTES;
 
 /// Reads `keys` in order, and returns how many were found.
 fn read(cache: &MemoryCache<u32>, keys: Range<u32>) -> usize {
+    read_entries(cache, keys, &ENTRY)
+}
+
+/// The same, in a cache that has room for a hundred of this `entry`.
+fn read_entries(cache: &MemoryCache<u32>, keys: Range<u32>, entry: &Bytes) -> usize {
     let is_found = |key: &u32| {
         let is_found = cache.get(key).is_some();
         if !is_found {
-            cache.insert(*key, ENTRY);
+            cache.insert(*key, entry.clone());
         }
         cache.mark_read(key);
-        assert!(cache.used_bytes() <= CAPACITY_BYTES);
+        assert!(cache.used_bytes() <= 101 * entry.len() as u64);
         is_found
     };
     keys.filter(is_found).count()
@@ -58,17 +63,26 @@ fn what_is_popular_now_replaces_what_was() {
 
 #[tokio::test(start_paused = true)]
 async fn read_ahead_waits_for_its_reader_in_at_most_a_fifth_of_the_cache_and_not_for_ever() {
-    let cache = full_cache(3);
-    (1000..1200).for_each(|key| cache.insert(key, ENTRY));
+    let (cache, entry) = (MemoryCache::new(101 << 20), Bytes::from(vec![0; 1 << 20]));
+    let read_popular = || (0..3).for_each(|_| _ = read_entries(&cache, 0..100, &entry));
+    read_popular();
+    (1000..1200).for_each(|key| cache.insert(key, entry.clone()));
     assert_eq!((held(&cache, 0..100), held(&cache, 1180..1200)), (80, 20));
 
     (1180..1185).for_each(|key| cache.mark_read(&key));
-    (0..3).for_each(|_| _ = read(&cache, 0..100));
+    read_popular();
     assert_eq!(held(&cache, 1185..1200), 15);
 
     tokio::time::advance(Duration::from_secs(11)).await;
-    (0..3).for_each(|_| _ = read(&cache, 0..100));
+    read_popular();
     assert_eq!(held(&cache, 0..100), 100);
+}
+
+#[test]
+fn a_cache_of_a_few_megabytes_gives_read_ahead_half() {
+    let cache = full_cache(3);
+    (1000..1200).for_each(|key| cache.insert(key, ENTRY));
+    assert_eq!((held(&cache, 0..100), held(&cache, 1150..1200)), (50, 50));
 }
 
 #[test]

@@ -55,8 +55,14 @@ impl ReadAhead {
         self.unasked == remaining && remaining.end - remaining.start <= self.batch_bytes()
     }
 
-    /// The next range to ask for, if any is due now that the reader is at `position`.
-    pub(super) fn next(&mut self, position: u64) -> Option<Range<u64>> {
+    /// How far ahead it would like to be of a reader at `position`.
+    pub(super) fn wanted_bytes(&self, position: u64) -> u64 {
+        self.window_bytes.min(self.unasked.end - position)
+    }
+
+    /// The next range to ask for, if any is due now that the reader is at `position` and may use this `share`
+    /// of its window.
+    pub(super) fn next(&mut self, position: u64, share: f64) -> Option<Range<u64>> {
         self.ceiling.follow(position);
         let (lap_bytes, lap) = (position - self.lap.0, self.lap.1.elapsed());
         if lap_bytes >= self.window_bytes.max(LEAST_LAP_BYTES) {
@@ -67,10 +73,12 @@ impl ReadAhead {
             }
         }
         let largest_step = LARGEST_STEP_BYTES.min(self.ceiling.bytes / 3);
-        let step = (self.window_bytes / 2).clamp(LEAST_WINDOW_BYTES, largest_step);
+        let window_bytes = ((self.window_bytes as f64 * share) as u64).max(2 * self.batch_bytes());
+        let window_bytes = window_bytes.min(self.window_bytes);
+        let step = (window_bytes / 2).clamp(LEAST_WINDOW_BYTES, largest_step);
         let start = self.unasked.start.max(position);
         let range = start..self.unasked.end.min(start + step);
-        if range.is_empty() || range.end > position + self.window_bytes {
+        if range.is_empty() || range.end > position + window_bytes {
             return None;
         }
         self.unasked.start = range.end;
@@ -102,7 +110,7 @@ mod tests {
     async fn lead_bytes(share_bytes: u64, bytes_per_second: f64) -> u64 {
         let (mut ahead, mut position) = (ReadAhead::new(0..u64::MAX, share_bytes, 32 * MIB), 0);
         loop {
-            while ahead.next(position).is_some() {}
+            while ahead.next(position, 1.0).is_some() {}
             if position > 256 * MIB {
                 return ahead.unasked.start - position;
             }

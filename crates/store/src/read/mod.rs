@@ -28,6 +28,7 @@ pub(crate) mod reader;
 mod samples;
 mod single;
 mod together;
+mod waiting_room;
 pub(crate) mod whole;
 
 use std::collections::VecDeque;
@@ -64,6 +65,7 @@ use self::open::{OpenPacks, Route};
 use self::plan::Piece;
 pub use self::reader::PackReader;
 pub(crate) use self::single::{Provide, SingleReading};
+use self::waiting_room::{Claim, WaitingRoom};
 pub use self::whole::UnreadablePack;
 use crate::{Error, Manifest, Result, Root, Settings, Store};
 
@@ -81,6 +83,7 @@ pub(crate) struct Reading {
     streams: Arc<()>,
     /// What the cache can keep for readers who have yet to come to it.
     waiting_room_bytes: u64,
+    waiting_room: WaitingRoom,
     read_ahead_bytes: u64,
     pub(crate) indexes: Loader<Hash, Arc<Index>>,
     pub(crate) pages: Loader<(Hash, u32), Arc<Page>>,
@@ -98,6 +101,7 @@ impl Reading {
             fetching: Fetching::new(settings),
             streams: Arc::default(),
             waiting_room_bytes: settings.cache_bytes / 2,
+            waiting_room: WaitingRoom::default(),
             read_ahead_bytes: settings.read_ahead_bytes,
             indexes: Cache::new(descriptions).into(),
             pages: Cache::new(descriptions).into(),
@@ -137,7 +141,7 @@ impl Store {
         let share_bytes = waiting_room_bytes / Arc::strong_count(streams) as u64;
         let reader = Reader {
             store: self.clone(),
-            counted: Some(streams.clone()),
+            counted: Some((streams.clone(), self.0.reading.waiting_room.enter())),
             is_crowded,
             form,
             manifest: root.manifest.clone(),
@@ -218,7 +222,7 @@ impl Store {
 struct Reader {
     store: Store,
     /// Until its last batch, after which it reads nothing ahead, however long that takes to send.
-    counted: Option<Arc<()>>,
+    counted: Option<(Arc<()>, Claim)>,
     is_crowded: Option<Arc<AtomicBool>>,
     form: Form,
     manifest: Manifest,
@@ -246,7 +250,10 @@ impl Reader {
         self.timetable.follow(start);
         // A read that is one batch looks for its chunks only once.
         let is_short = self.ahead.is_needless(start..end);
-        while !is_short && let Some(step) = self.ahead.next(start) {
+        let share = self.counted.as_mut().filter(|_| !is_short).map(|(_, claim)| {
+            claim.share(self.ahead.wanted_bytes(start), self.store.0.reading.chunks.unread_bytes())
+        });
+        while let Some(step) = share.and_then(|share| self.ahead.next(start, share)) {
             let range = step.start..self.end_of_short_run(step).await;
             self.ahead.skip_to(range.end);
             let prefetch = self.prefetch(range.clone());

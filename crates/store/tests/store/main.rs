@@ -20,6 +20,7 @@ mod parts;
 mod prefixes;
 mod quotas;
 mod ranges;
+mod read_ahead;
 mod read_back;
 mod refusals;
 mod resuming;
