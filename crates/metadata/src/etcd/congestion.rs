@@ -13,7 +13,11 @@ use tokio::time::Instant;
 
 /// A read may take this much longer than the way there and back, and this much for each of its keys.
 const ALLOWANCE: Duration = Duration::from_millis(50);
-const ALLOWANCE_FOR_A_KEY: Duration = Duration::from_micros(200);
+const ALLOWANCE_FOR_A_KEY: Duration = Duration::from_micros(100);
+
+/// Under such a pause the group is surely congested, and the allowance is halved. With all of it, the queue
+/// would stay so long that followers fall behind.
+const SURE_PAUSE: Duration = Duration::from_millis(75);
 
 /// If other groups are slow too, this node or its link is short of time. Beyond this, all groups may be.
 const LONGEST_OWN_DELAY: Duration = Duration::from_millis(300);
@@ -29,6 +33,22 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 /// What a node saw longer ago than this says nothing of the present.
 const MEMORY: Duration = Duration::from_secs(5);
 
+/// A way may grow longer for good, so what is known of it grows by this fraction of the time that passes.
+const DRIFT: u32 = 500;
+
+/// How long the way to one member and back is: the least time that it has lately taken, and when that was found.
+#[derive(Default)]
+pub(super) struct Way(Mutex<Option<(Duration, Instant)>>);
+
+impl Way {
+    fn note(&self, took: Duration) -> Duration {
+        let mut known = self.0.lock();
+        let least =
+            known.map_or(took, |(least, at)| took.min(least + at.elapsed().min(MEMORY) / DRIFT));
+        known.insert((least, Instant::now())).0
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Congestion(Mutex<Option<Round>>);
 
@@ -43,32 +63,28 @@ pub(super) struct Round {
     pub(super) pause: Duration,
     /// When the latest round without a pause ended.
     pub(super) calm_until: Instant,
-    /// The least time that any read has taken.
-    quickest: Duration,
 }
 
 impl Congestion {
-    /// Notes that two members have answered a read of so many `keys`, which was `sent` then. If it was slow,
-    /// it is compared with the latest rounds of the `other_groups`.
+    /// Notes that the second member, at the end of this `way`, has answered a read of so many `keys`, which
+    /// was `sent` then. If it was slow, it is compared with the latest rounds of the `other_groups`.
     pub(super) fn note(
         &self,
-        sent: Instant,
+        (sent, way): (Instant, &Way),
         keys: usize,
         other_groups: impl FnOnce() -> Vec<Round>,
     ) {
         let (ended, took) = (Instant::now(), sent.elapsed());
-        let beyond = took.saturating_sub(ALLOWANCE + ALLOWANCE_FOR_A_KEY * keys as u32);
+        let is_sure = self.latest().is_some_and(|it| it.pause > SURE_PAUSE);
+        let allowance = if is_sure { ALLOWANCE / 2 } else { ALLOWANCE };
+        let beyond = took.saturating_sub(allowance + ALLOWANCE_FOR_A_KEY * keys as u32);
         let own_delay = if beyond.is_zero() { beyond } else { own_delay(other_groups()) };
         let mut latest = self.0.lock();
-        let quickest = latest.map_or(took, |it| it.quickest.min(took));
-        let excess = beyond.saturating_sub(quickest.max(own_delay));
-        let calm =
-            Round { ended, took, excess, pause: Duration::ZERO, calm_until: ended, quickest };
+        let excess = beyond.saturating_sub(way.note(took).max(own_delay));
+        let calm = Round { ended, took, excess, pause: Duration::ZERO, calm_until: ended };
         *latest = Some(match latest.filter(Round::is_recent) {
             None => calm,
-            Some(same) if sent < same.ended => {
-                Round { excess: same.excess.min(excess), quickest, ..same }
-            }
+            Some(same) if sent < same.ended => Round { excess: same.excess.min(excess), ..same },
             Some(before) => match before.next_pause(excess) {
                 pause if pause < SHORTEST_PAUSE => calm,
                 pause => Round { pause, calm_until: before.calm_until, ..calm },
@@ -112,11 +128,16 @@ mod tests {
     /// The pause in milliseconds after each of some reads in a row, while another group takes `other_ms`.
     async fn pauses(reads_ms: &[u64], other_ms: u64) -> Vec<u128> {
         let (ours, other, mut pauses) = (Congestion::default(), Congestion::default(), Vec::new());
+        let way = Way::default();
         for ms in reads_ms {
             let sent = Instant::now();
             sleep(Duration::from_millis(*ms)).await;
-            other.note(Instant::now() - Duration::from_millis(other_ms), 0, Vec::new);
-            ours.note(sent, 0, || Vec::from_iter(other.latest()));
+            other.note(
+                (Instant::now() - Duration::from_millis(other_ms), &Way::default()),
+                0,
+                Vec::new,
+            );
+            ours.note((sent, &way), 0, || Vec::from_iter(other.latest()));
             pauses.push(ours.latest().unwrap().pause.as_millis());
         }
         pauses
@@ -125,8 +146,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_standing_queue_brings_a_pause_that_grows_and_then_fades() {
         let reads = [1, 151, 151, 151, 151, 151, 1];
-        assert_eq!(pauses(&reads, 0).await, [0, 0, 100, 300, 700, 1400, 1398]);
-        let until_calm = [&reads[..], &[50; 100]].concat();
+        assert_eq!(pauses(&reads, 0).await, [0, 0, 99, 298, 720, 1563, 1562]);
+        let until_calm = [&reads[..], &[20; 300]].concat();
         assert_eq!(pauses(&until_calm, 0).await.last(), Some(&0));
     }
 
@@ -140,10 +161,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn reads_that_met_one_stall_are_one_round() {
-        let (congestion, sent) = (Congestion::default(), Instant::now());
-        congestion.note(sent, 0, Vec::new);
+        let (congestion, way, sent) = (Congestion::default(), Way::default(), Instant::now());
+        congestion.note((sent, &way), 0, Vec::new);
         sleep(MEMORY / 2).await;
-        (0..4).for_each(|_| congestion.note(sent, 0, Vec::new));
+        (0..4).for_each(|_| congestion.note((sent, &way), 0, Vec::new));
         assert_eq!(congestion.latest().unwrap().pause, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_way_that_has_grown_longer_is_learned() {
+        let pauses = pauses(&[&[1][..], &[80; 500]].concat(), 0).await;
+        assert!(pauses[20] > 0 && pauses[500] == 0, "{pauses:?}");
     }
 }

@@ -135,7 +135,10 @@ impl Pairs {
             catching_up -= usize::from(was_behind);
             let Some(answer) = answer else { return Ok(None) };
             if !was_behind && first_answers.len() == 1 && is_of_single_keys {
-                group.congestion.note(began, reads.len(), || group.neighbours.latest_rounds());
+                let way = &group.members[answer.place].progress.way;
+                group
+                    .congestion
+                    .note((began, way), reads.len(), || group.neighbours.latest_rounds());
             }
             let counts = group.counts(&answer);
             if counts && heard.iter().any(|other| differ_at_one_revision(&answer, other)) {

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::backoff::{LONGEST_PAUSE, POLL_PAUSE, pause};
-use super::congestion::Congestion;
+use super::congestion::{Congestion, Way};
 
 /// A sound member is often this many revisions behind, and often takes this long to answer.
 const USUAL_GAP: i64 = 8;
@@ -30,6 +30,7 @@ pub(super) struct Progress {
     latest: watch::Sender<Shown>,
     /// Held by the one caller that polls on behalf of all that wait.
     polling: Mutex<()>,
+    pub(super) way: Way,
 }
 
 /// What a member's latest answer from its own copy has shown.
