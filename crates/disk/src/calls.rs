@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_objects::Payload;
-use tessera_runtime::Reserve;
+use tessera_runtime::{Reserve, phase};
 
 use crate::{
     Description, Disk, DiskId, Error, Fill, Load, Mended, Object, Recalled, Result, Summary,
@@ -25,6 +25,8 @@ pub enum Request {
         summary: Summary,
         is_read_back: bool,
         may_use_reserve: bool,
+        /// No request waits for it.
+        gives_way: bool,
     },
     Get {
         volume: VolumeId,
@@ -142,7 +144,9 @@ impl<L: Line> Disk for L {
     async fn put(&self, volume: VolumeId, name: &str, object: Object) -> Result<Fill> {
         let Object { payload, summary, is_read_back } = object;
         let (name, may_use_reserve) = (name.into(), Reserve::is_open());
-        let request = Request::Put { volume, name, summary, is_read_back, may_use_reserve };
+        let gives_way = !phase::is_in_request();
+        let request =
+            Request::Put { volume, name, summary, is_read_back, may_use_reserve, gives_way };
         match self.call(request, payload).await? {
             (Reply::Fill(fill), _) => Ok(fill),
             _ => Err(wrong_reply()),

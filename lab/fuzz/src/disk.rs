@@ -106,6 +106,7 @@ fn calls() -> Vec<Vec<u8>> {
             summary,
             is_read_back: true,
             may_use_reserve: false,
+            gives_way: false,
         };
         let with_bodies = [
             (put("a"), "new".into()),

@@ -159,7 +159,7 @@ impl Holder {
             Request::Get { volume, name, range, .. } => {
                 return Ok((Reply::Done, self.get(volume, &name, range).await?));
             }
-            Request::Put { volume, name, summary, is_read_back, may_use_reserve } => {
+            Request::Put { volume, name, summary, is_read_back, may_use_reserve, .. } => {
                 let put = self.change(move |it| async move {
                     let put = it.put(volume, &name, (body, summary), is_read_back, sender);
                     if may_use_reserve { Reserve::open_to(put).await } else { put.await }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tessera_runtime::{Gate, Lane, LaneSettings, Turn};
 use tokio::sync::Semaphore;
 
+use super::giving_way::GivingWay;
 use crate::Request;
 
 /// Nodes give a write 10 s from its turn, and a second more for each 2 MiB.
@@ -33,6 +34,7 @@ const SIXTEENTHS: [u64; 3] = [7, 1, 8];
 
 pub(super) struct Lanes {
     pub(super) writes: Lane,
+    pub(super) giving_way: GivingWay,
     /// How many writes of each name have yet to get their turn.
     queued: Mutex<HashMap<String, usize>>,
     turns: [Semaphore; TURNS.len()],
@@ -59,6 +61,7 @@ impl Lanes {
         };
         (0..disks).map(move |_| Self {
             writes: Lane::new(WRITES),
+            giving_way: GivingWay::default(),
             queued: Mutex::default(),
             turns: TURNS.map(Semaphore::new),
             memory: spares.clone().map(memory),

@@ -86,14 +86,14 @@ pub(super) async fn receive_head<T: DeserializeOwned>(
     if head_bytes as usize > most_head_bytes || body_bytes as usize > MAX_OBJECT_BYTES {
         return Err(malformed("a message is too long"));
     }
-    let mut head = Vec::with_capacity(head_bytes as usize + 1);
+    let mut head = Vec::with_capacity(head_bytes as usize + 2);
     head.resize(head_bytes as usize, 0);
     fill(connection, &mut head).await?;
     if checksum([fields[..3].as_flattened(), &head]) != of_head {
         return Err(malformed("a message was damaged on its way"));
     }
-    // An older node's `Put` ends before its last field.
-    head.push(0);
+    // An older node's `Put` ends before its last two fields.
+    head.extend([0; 2]);
     let head =
         postcard::from_bytes(&head).map_err(|_| malformed("a message is of another release"))?;
     Ok((head, Pending { bytes: body_bytes as usize, checksum: of_body }))
@@ -159,8 +159,18 @@ mod tests {
     async fn a_put_passes_between_this_release_and_the_last_without_the_reserve() {
         let (volume, name, summary) =
             (VolumeId::new(0), "a".into(), Summary { bytes: 1, checksum: 2 });
-        let put = Request::Put { volume, name, summary, is_read_back: true, may_use_reserve: true };
+        let put = Request::Put {
+            volume,
+            name,
+            summary,
+            is_read_back: true,
+            may_use_reserve: true,
+            gives_way: true,
+        };
         let put = passed(&passed::<Older>(&put).await).await;
-        assert!(matches!(put, Request::Put { is_read_back: true, may_use_reserve: false, .. }));
+        assert!(matches!(
+            put,
+            Request::Put { is_read_back: true, may_use_reserve: false, gives_way: false, .. }
+        ));
     }
 }

@@ -4,6 +4,7 @@
 
 mod caller;
 mod client;
+mod giving_way;
 mod greeting;
 mod lanes;
 mod message;

@@ -159,8 +159,11 @@ impl Server {
         let (bytes, mut queued) = (pending.bytes as u64, None);
         let _incoming = found.and_then(|(disk, it, (bay, _))| bay.expect(disk, it, pending.bytes));
         let _room_for_request = match found {
-            Some((_, request @ Request::Put { name, .. }, (_, lanes))) => {
+            Some((_, request @ Request::Put { name, gives_way, .. }, (_, lanes))) => {
                 queued = Some(lanes.queue(name));
+                if *gives_way {
+                    lanes.giving_way.wait(bytes).await;
+                }
                 let room = lanes.behind_writes(lanes.memory_for(request).take(bytes)).await;
                 // Its body stands before any answer, so only hanging up can refuse it.
                 room.ok_or_else(|| io::Error::other("the disk's writes hang"))?
@@ -185,7 +188,7 @@ impl Server {
                 return message::send(connection, &answer, &Payload::new(), true).await;
             }
         };
-        let name = request.name();
+        let (name, is_read) = (request.name(), matches!(request, Request::Get { .. }));
         let mut caller = Caller { connection, unproved, rights };
         let answer = match queued {
             Some(queued) => {
@@ -198,6 +201,9 @@ impl Server {
             Ok(((reply, body), room)) => (Ok(reply), body, room),
             Err(error) => (Err(error), Payload::new(), None),
         };
+        if is_read && let Some((_, lanes)) = self.find(disk) {
+            lanes.giving_way.note_read(body.content_length(), began.elapsed());
+        }
         self.metrics.called(name, &reply, began, (pending.bytes, body.content_length()));
         message::send(connection, &Answer::Disk(reply), &body, is_checked).await
     }

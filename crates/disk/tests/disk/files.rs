@@ -184,6 +184,7 @@ async fn bytes_that_differ_from_their_writers_checksum_are_not_stored() {
     let volume = rig.volume().await;
     let put = Request::Put {
         may_use_reserve: false,
+        gives_way: false,
         volume,
         name: "a".into(),
         summary: object(5).summary(),

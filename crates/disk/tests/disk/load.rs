@@ -11,6 +11,7 @@ use tessera_disk::*;
 use tessera_objects::{Bucket, MemoryBucket, Payload};
 use tessera_places::{LocalDirectory, Member, PlacesBucket};
 use tessera_runtime::headway::Headway;
+use tessera_runtime::phase::Timer;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
@@ -19,11 +20,14 @@ use crate::wire::Place;
 
 const MIB: usize = 1 << 20;
 
-/// Never ends a read or a write of an object whose name has `stuck` in it, and counts those.
+/// Never ends a read or a write of an object whose name has `stuck` in it, and counts those. One with `slow` takes 300 ms.
 struct Sticking(MemoryBucket, Semaphore);
 
 impl Sticking {
     async fn stick(&self, name: &str) {
+        if name.contains("slow") {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
         if name.contains("stuck") {
             self.1.add_permits(1);
             std::future::pending().await
@@ -200,4 +204,37 @@ async fn writes_to_the_logs_take_a_limited_number_of_threads_and_hold_up_no_read
         assert_eq!(began.elapsed(), Duration::ZERO);
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_write_in_the_background_waits_after_a_slow_read() {
+    let (rig, _) = rig().await;
+    let (volume, disk) = (rig.volume().await, served(&rig).await);
+    rig.write(volume, "slow", 5).await;
+    let began = std::time::Instant::now();
+    disk.get(volume, "slow", 0..5).await.unwrap();
+    disk.put(volume, "a", object(5)).await.unwrap();
+    assert!(began.elapsed() >= Duration::from_millis(1300));
+}
+
+/// Fails each write that would give way.
+struct Pressed;
+
+#[tessera_runtime::boxed]
+impl Line for Pressed {
+    async fn call(&self, request: Request, _: Payload) -> Result<(Reply, Payload)> {
+        match request {
+            Request::Put { gives_way: false, .. } => {
+                Ok((Reply::Fill(Fill::default()), Payload::new()))
+            }
+            _ => Err(Error::Busy),
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_write_of_a_request_gives_no_way() {
+    let put = || Pressed.put(VolumeId::new(0), "a", object(5));
+    assert_eq!(put().await, Err(Error::Busy));
+    Timer::start().scope(put()).await.unwrap();
 }
