@@ -18,6 +18,9 @@ const PATIENCE_FACTOR: u32 = 2;
 /// How long a cell is avoided after a write to it has failed or was given up while stalled.
 const PENALTY: Duration = Duration::from_secs(10);
 
+/// If a write is given up after this long, and no other was taken meanwhile, its cell may be holding them all.
+const LONG_HOLD: Duration = Duration::from_secs(8);
+
 /// Writes that are quicker than this are all alike.
 const QUICK_WRITE: Duration = Duration::from_millis(25);
 
@@ -50,6 +53,7 @@ struct State {
     /// Of those writes.
     bytes: u64,
     taken_at: Option<Instant>,
+    held_since: Option<Instant>,
     avoided_until: Option<Instant>,
     /// A moving average of how long a write of a few bytes takes, once there has been one.
     usual_write: Option<Duration>,
@@ -68,6 +72,8 @@ pub struct Backlog {
     pub bytes: u64,
     /// When the cell last took one.
     pub moved_at: Option<Instant>,
+    /// When the first began that was given up after a long wait, unless the cell has taken any write since.
+    pub held_since: Option<Instant>,
 }
 
 impl Health {
@@ -91,7 +97,11 @@ impl Health {
 
     pub(crate) fn backlog(&self) -> Backlog {
         let state = self.state.lock();
-        Backlog { bytes: state.bytes, moved_at: state.taken_at }
+        Backlog { bytes: state.bytes, moved_at: state.taken_at, held_since: state.held_since }
+    }
+
+    pub(crate) fn note_no_hold(&self) {
+        self.state.lock().held_since = None;
     }
 
     pub(crate) fn avoid(&self) {
@@ -130,11 +140,14 @@ impl Drop for WatchedWrite<'_> {
         let (took, slowest) = (self.id.0.elapsed(), &self.health.slowest);
         if self.succeeded == Some(true) {
             slowest.note(took);
-            state.taken_at = Some(Instant::now());
+            (state.taken_at, state.held_since) = (Some(Instant::now()), None);
             let usual = state.usual_write.get_or_insert_default();
             *usual = (*usual * 7 + took.div_f64(relative_request_time(self.bytes))) / 8;
         } else if self.succeeded == Some(false) || took >= slowest.patience() {
             state.avoided_until = Some(Instant::now() + PENALTY);
+        }
+        if took >= LONG_HOLD && state.taken_at < Some(self.id.0) {
+            state.held_since.get_or_insert(self.id.0);
         }
     }
 }

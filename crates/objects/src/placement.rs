@@ -118,11 +118,13 @@ impl<Rights: Clone + Send + Sync + 'static> Objects<Rights> {
         self.open_cell(cell).map(|open| open.health.backlog()).unwrap_or_default()
     }
 
-    /// How long it takes to store so many zeros under `key`. That does not count as a write that its cell has taken.
+    /// How long it takes to store so many zeros under `key`. That ends a [hold](Backlog::held_since), but is no sign that
+    /// other writes are moving.
     pub async fn time_a_write(&self, key: &ObjectKey, bytes: u64) -> Result<Duration> {
         self.confirm_once(key.cell).await?;
-        let began = tokio::time::Instant::now();
-        self.open_cell(key.cell)?.bucket.put(&key.name, vec![0; bytes as usize].into()).await?;
+        let (open, began) = (self.open_cell(key.cell)?, tokio::time::Instant::now());
+        open.bucket.put(&key.name, vec![0; bytes as usize].into()).await?;
+        open.health.note_no_hold();
         Ok(began.elapsed())
     }
 

@@ -1,11 +1,14 @@
 //! When a file that is stored in two cells gets its root. No node makes copies afterwards here.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use tessera_metadata::Metadata;
 use tessera_objects::{Layout, Objects, Owner};
+use tessera_runtime::headway::Headway;
 use tessera_runtime::simulation;
 use tessera_store::{Origin, PackRecord, Settings, Store, Wanted, WriteOptions};
 use tokio::sync::Semaphore;
@@ -104,4 +107,31 @@ async fn a_slow_cell_gets_its_copies_as_soon_as_an_outage_is_over() {
     }
     let packs = records::<PackRecord>(&store).await;
     assert_eq!(packs.iter().map(|it| it.copies().count()).sum::<usize>(), 1 + 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_upload_waits_long_for_a_cell_that_holds_writes() {
+    let _simulation = simulation::enter(1, None);
+    let slow = Arc::new(Faulty::default());
+    let objects = Objects::new(Owner::default(), vec![Arc::new(Faulty::default()), slow.clone()]);
+    objects.adopt(Layout { edition: 1, copies: 2, ..Layout::default() }).unwrap();
+    let store = Store::new(Metadata::in_memory(4), objects, Settings::default());
+    // Returns how long it took, and how long before its end it last got further.
+    let write = async |seed| {
+        let (file, headway, began) = (noise(seed, 12 * MIB), Headway::default(), Instant::now());
+        let body = file.chunks(MIB).map(|it| Ok::<_, Infallible>(Bytes::copy_from_slice(it)));
+        let body = futures::stream::iter(Vec::from_iter(body));
+        let write = store.write(repository("a"), claim(&file), WriteOptions::default(), body);
+        headway.watch(write).await.unwrap();
+        (began.elapsed().as_secs(), headway.last().unwrap().elapsed().as_secs())
+    };
+    *slow.each_put_takes.lock() = HOUR;
+    let (first, second) = (write(1).await, write(2).await);
+    assert!(first.0 >= 19 && first.1 < 10 && second.0 <= 4, "{first:?} {second:?}");
+
+    *slow.each_put_takes.lock() = Duration::ZERO;
+    *slow.each_kib_put_takes.lock() = Duration::from_millis(1);
+    write(3).await;
+    let packs = records::<PackRecord>(&store).await;
+    assert_eq!(packs.iter().map(|it| it.copies().count()).sum::<usize>(), 1 + 1 + 2);
 }
