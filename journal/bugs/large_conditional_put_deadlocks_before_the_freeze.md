@@ -10,4 +10,4 @@
 
 **Test.** `long_conditional_puts_are_judged`.
 
-**What remains.** No listing shows a hidden key, so a long `If-Match` PUT of one can succeed if it is deleted between the HEAD and the opening. A deletion that arrives during a long `If-Match` PUT waits for its lock while the PUT waits for the deletion's note, until one is given up.
+**What remains.** No listing shows a hidden key, so a long `If-Match` PUT of one can succeed if it is deleted between the HEAD and the opening.

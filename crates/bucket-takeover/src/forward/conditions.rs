@@ -39,7 +39,7 @@ impl Intent {
 }
 
 /// The legacy bucket's objects can be compared only by their ETags.
-fn condition_of(write: &Write) -> Condition {
+pub(super) fn condition_of(write: &Write) -> Condition {
     match write {
         Write::Put { condition, .. }
         | Write::Delete { condition }
@@ -54,11 +54,13 @@ fn condition_of(write: &Write) -> Condition {
 #[tessera_runtime::boxed]
 impl Notes {
     /// Notes a write, and returns once no other that clashes with it is under way. `None` means frozen.
+    /// It calls `before_waiting` if there is one.
     pub(super) async fn take_in_turn(
         &self,
         keys: &Keyspace,
         key: &str,
         write: &Write,
+        before_waiting: &mut (dyn FnMut() + Send),
     ) -> Result<Option<Key<Note>>> {
         let (ours, mut pause) = (Intent::of(write), SHORTEST_PAUSE);
         let mut held = None;
@@ -74,6 +76,7 @@ impl Notes {
             if !others.into_iter().any(|other| ours.clashes_with(other)) {
                 return Ok(Some(note));
             }
+            before_waiting();
             // One of every two that clash is conditional, and steps back.
             if !ours.is_conditional {
                 held = Some(note);

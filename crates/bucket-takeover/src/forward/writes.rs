@@ -9,11 +9,12 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tessera_buckets::{BodyPieces, Error, Forward, Layout, Portion, Result, Write, hold};
 use tessera_keyspace::{Condition, Custody, Keyspace};
-use tessera_metadata::{Effect, Effects, Transaction};
+use tessera_metadata::{Effect, Effects, Key, Transaction};
 use tessera_runtime::{ErrorKind, fault};
 
 use super::completions::is_made_of;
-use super::conditions::{Intent, as_unsent};
+use super::conditions::{Intent, as_unsent, condition_of};
+use super::notes::Note;
 use super::relay::{Relay, SHORT_BYTES};
 use super::{Gateway, Notes};
 use crate::hidden::HiddenKeys;
@@ -28,6 +29,8 @@ pub(super) struct Forwarding {
     place: [String; 2],
     write: Write,
     relay: Option<Relay>,
+    /// Whether the relay was ended to release its key. The write can then only be refused.
+    has_given_way: bool,
 }
 
 impl Forwarding {
@@ -53,7 +56,7 @@ impl Forwarding {
         });
         let (legacy, notes, keys) = (legacy.clone(), notes.clone(), portion.keys.clone());
         let (hidden, layout) = (hidden.clone(), layout.clone());
-        Self { hidden, legacy, notes, layout, keys, place, write, relay }
+        Self { hidden, legacy, notes, layout, keys, place, write, relay, has_given_way: false }
     }
 
     async fn has_begun(&self) -> bool {
@@ -63,18 +66,32 @@ impl Forwarding {
         }
     }
 
+    /// A conditional PUT that has begun holds its key's lock, for which a write that it must wait for may be waiting.
+    async fn take_turn(&mut self) -> Result<Option<Key<Note>>> {
+        let has_lock = condition_of(&self.write) != Condition::None && self.has_begun().await;
+        let Self { notes, keys, place: [_, key], write, relay, has_given_way, .. } = self;
+        let mut give_way = || {
+            if has_lock {
+                (*relay, *has_given_way) = (None, true);
+            }
+        };
+        notes.take_in_turn(keys, key, write, &mut give_way).await
+    }
+
     /// A PUT that has begun was judged before that, and a HEAD would now wait for its lock. The server
     /// misses only that its key has gone since, which a listing shows unless the key `is_hidden`.
     async fn judge(&mut self, is_hidden: bool) -> Result<(), LegacyError> {
-        if !self.has_begun().await {
-            return self.legacy.judge(&self.place, &self.write).await;
-        }
-        let [bucket, key] = &self.place;
-        if is_hidden
-            || !Intent::of(&self.write).is_conditional
-            || self.legacy.lists(bucket, key).await.map_err(as_unsent)?
-        {
-            return Ok(());
+        if !self.has_given_way {
+            if !self.has_begun().await {
+                return self.legacy.judge(&self.place, &self.write).await;
+            }
+            let [bucket, key] = &self.place;
+            if is_hidden
+                || !Intent::of(&self.write).is_conditional
+                || self.legacy.lists(bucket, key).await.map_err(as_unsent)?
+            {
+                return Ok(());
+            }
         }
         self.relay = None;
         self.legacy.judge(&self.place, &self.write).await?;
@@ -146,7 +163,7 @@ impl Forward for Forwarding {
                 Err(error) => Err(self.refusal(error)),
             };
         }
-        let Self { hidden, notes, layout, keys, place: [_, key], write, .. } = &*self;
+        let Self { hidden, layout, keys, place: [_, key], write, .. } = &*self;
         let made = (!matches!(write, Write::Delete { .. })).then(|| key.clone());
         // A trace is a key's record, but no client can see it.
         let is_hidden =
@@ -160,9 +177,7 @@ impl Forward for Forwarding {
         {
             return Err(self.refusal(error));
         }
-        let Some(note) = notes.take_in_turn(keys, key, write).await? else {
-            return Ok(None);
-        };
+        let Some(note) = self.take_turn().await? else { return Ok(None) };
         fault::gate("bucket-write-noted").await;
         let answer = self.send(is_hidden).await;
         fault::gate("bucket-write-forwarded").await;

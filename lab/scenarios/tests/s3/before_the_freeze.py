@@ -60,6 +60,21 @@ def no_write_comes_between_a_judgement_and_its_deletion():
     assert get("key") == b"second"
 
 
+def a_long_conditional_put_gives_way_to_a_deletion():
+    etag = put("key", b"first")["ETag"]
+    waiting = Path(os.environ["GATES"], "bucket-write-waits")
+    with held("bucket-write-noted", lambda: s3.delete_object(**at("key"))) as deletion:
+        waiting.touch()
+        write = threads.submit(put, "key", os.urandom(8 << 20), IfMatch=etag)
+        while not (waiting.with_suffix(".reached").exists() or write.done()):
+            time.sleep(0.01)
+        waiting.unlink()
+    deletion.result()
+    with refused("NoSuchKey"):
+        write.result()
+    assert keys_there() == []
+
+
 def a_poll_for_a_lock_takes_no_turn():
     etag = put("lock", b"holder")["ETag"]
     with held("bucket-write-judged", lambda: s3.delete_object(**at("lock"), IfMatch=etag)) as release:

@@ -466,6 +466,7 @@ python_tests! {
     conditions_that_minio_ignores_are_judged: before_the_freeze.conditions_are_judged at 0,
     no_write_comes_between_a_judgement_and_its_deletion:
         before_the_freeze.no_write_comes_between_a_judgement_and_its_deletion at 0,
+    a_long_conditional_put_gives_way_to_a_deletion: before_the_freeze.a_long_conditional_put_gives_way_to_a_deletion at 0,
     a_poll_for_a_lock_takes_no_turn: before_the_freeze.a_poll_for_a_lock_takes_no_turn at 0,
     copies_keep_their_tags_or_are_refused: before_the_freeze.copies_keep_their_tags at 0,
     waived_tags_refuse_no_completion: before_the_freeze.waived_tags_refuse_no_completion at 0,
