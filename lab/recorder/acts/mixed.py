@@ -17,7 +17,7 @@ def play(stage):
                 stage.must("P53", "gc", "run", "--grace", "0s", node=collector)
                 time.sleep(1)
         stage.must("P53", "backup", "create", f"{estate.folder}/backup", *estate.store)
-        stage.restart([estate.nodes[-1], *estate.named("etcd")])
+        stage.restart([estate.nodes[-1], *estate.named("etcd"), *estate.named("disk")])
         stage.migrate()
     stage.stop_load()
     stage.verify()
