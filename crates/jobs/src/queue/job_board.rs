@@ -177,18 +177,21 @@ impl<T: Task> Queue<T> {
         Ok(page.into_iter().map(|(_, notice)| Partition(notice.value.partition)).collect())
     }
 
-    /// Moves a notice to another time, or takes it down. Returns whether it was still as `seen`.
+    /// Moves up to two pages of notices to other times, or takes them down. Returns whether all were still as
+    /// seen. If not, it has moved none.
     pub(super) async fn refile(
         &self,
         board: Partition,
-        seen: &Versioned<Notice<T>>,
-        due: Option<Timestamp>,
+        moves: &[(Versioned<Notice<T>>, Option<Timestamp>)],
     ) -> bool {
-        let (key, mut transaction) = (seen.value.key(board), Transaction::new(board));
-        transaction.require(&key, Some(seen.version));
-        transaction.delete(&key);
-        if let Some(due) = due {
-            Notice { due, ..seen.value.clone() }.post_in(&mut transaction);
+        let mut transaction = Transaction::new(board);
+        for (seen, due) in moves {
+            let key = seen.value.key(board);
+            transaction.require(&key, Some(seen.version));
+            transaction.delete(&key);
+            if let Some(due) = *due {
+                Notice { due, ..seen.value.clone() }.post_in(&mut transaction);
+            }
         }
         self.metadata.commit(transaction).await.is_ok_and(|outcome| outcome.is_committed())
     }
@@ -237,7 +240,9 @@ impl<T: Task> Queue<T> {
                 self.metadata.scan_all(all).map_ok(|(_, it)| it).try_collect().await?;
             if !found.is_empty() {
                 self.post(&Vec::from_iter(found.iter().map(|it| it.value.clone()))).await?;
-                join_all(found.iter().map(|it| self.refile(Partition(board), it, None))).await;
+                let moves = Vec::from_iter(found.into_iter().map(|it| (it, None)));
+                let pages = moves.chunks(PAGE_NOTICES);
+                join_all(pages.map(|page| self.refile(Partition(board), page))).await;
             }
             Ok(())
         };

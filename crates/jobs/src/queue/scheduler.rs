@@ -219,9 +219,7 @@ impl<'a, T: Task> Scheduler<'a, T> {
             }
         }
         self.are_few_waiting &= self.candidates.len() < PAGE_NOTICES;
-        let moved =
-            join_all(moves.iter().map(|(notice, due)| handle.refile(board, notice, *due))).await;
-        self.is_making_way = moved.contains(&true);
+        self.is_making_way = !moves.is_empty() && handle.refile(board, &moves).await;
         Ok(())
     }
 
