@@ -44,7 +44,7 @@ pub struct Adoption {
     /// Tells the key under which that examination stored the token's text. It only spares a read.
     pub(crate) kept_with: Option<[u8; 4]>,
     /// Whether the hub has taken single repositories from it, in which it had passed its trials. It is then
-    /// untried in those, which is no doubt but a refusal.
+    /// untried in those, which is no doubt but a refusal. Only an examination clears this, so that it is logged.
     pub(crate) has_single_losses: bool,
 }
 
@@ -202,7 +202,7 @@ impl ReportedRights {
             second_looks,
             identity: self.identity,
             kept_with: None,
-            has_single_losses: self.has_lost_one || before.is_some_and(|it| it.has_single_losses),
+            has_single_losses: self.has_lost_one || old.is_some_and(Token::has_single_losses),
         };
         Token {
             hash,

@@ -33,13 +33,14 @@ pub struct LegacyRights {
 impl Token {
     /// `None` unless the legacy hub knows it.
     pub fn legacy_rights(&self) -> Option<LegacyRights> {
-        let roles = self.adoption.as_ref().filter(|it| !it.disowned)?.roles();
+        let adoption = self.adoption.as_ref().filter(|it| !it.disowned)?;
+        let roles = adoption.roles();
         let roles = roles.iter().map(|(name, role)| (name.to_owned(), Some(role))).collect();
         Some(LegacyRights {
             access: self.scope.access,
             roles,
-            is_limited: self.has_unknown_limits() || self.has_single_losses(),
-            last_loss: self.has_single_losses().then(|| self.gains()),
+            is_limited: self.has_unknown_limits() || adoption.has_single_losses,
+            last_loss: adoption.has_single_losses.then(|| self.gains()),
         })
     }
 }

@@ -171,10 +171,7 @@ impl Accounts {
             let mut token = old?;
             let untried = &mut token.adoption.as_mut()?.untried;
             change(untried);
-            let (fits, has_losses) =
-                (untried.repositories.len() <= MOST_UNTRIED, token.has_single_losses());
-            token.adoption.as_mut()?.has_single_losses = has_losses;
-            fits.then_some(token)
+            (untried.repositories.len() <= MOST_UNTRIED).then_some(token)
         });
         Ok(stored.await?.is_some())
     }

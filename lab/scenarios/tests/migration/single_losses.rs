@@ -86,15 +86,24 @@ async fn what_he_has_lost_stays_lost_without_the_hub_whoever_found_that_out() ->
 }
 
 #[tokio::test]
-async fn a_restore_does_not_bring_it_back() -> Result<()> {
-    let (mut world, liar) = with_five().await?;
-    world.migrate(&["verify"]).await?;
-    back_up(&world).await?;
-    let _taken = take(&liar, "e", BOB);
-    world.turn_off().await?;
-    restore(&mut world).await?;
-    ensure_readable(&world.model("lab/e")).await?;
-    ensure_closed(&through(&world, CAT, "lab/e")).await
+async fn a_restore_brings_it_back_only_if_the_hub_has_relented() -> Result<()> {
+    for has_relented in [false, true] {
+        let (mut world, liar) = with_five().await?;
+        world.migrate(&["verify"]).await?;
+        back_up(&world).await?;
+        let taken = take(&liar, "e", BOB);
+        world.migrate(&["verify"]).await?;
+        let _lasting = (!has_relented).then_some(taken);
+        if has_relented {
+            until_he_writes(&world, &["lab/e"]).await?;
+        }
+        world.turn_off().await?;
+        restore(&mut world).await?;
+        ensure_readable(&world.model("lab/e")).await?;
+        let model = through(&world, CAT, "lab/e");
+        if has_relented { ensure_readable(&model).await? } else { ensure_closed(&model).await? }
+    }
+    Ok(())
 }
 
 #[tokio::test]
