@@ -1,12 +1,14 @@
 //! Takes a pack from a client: checks its name, and stores it in our own encoding.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tessera_chunking::Hash;
 use tessera_formats::{Encoded, Frame, encode};
 use tessera_runtime::{Buffer, background};
+use tokio::sync::{OwnedSemaphorePermit as Reservation, Semaphore};
 
 use super::Upload;
 use crate::write::{Chunk, PackBuffer};
@@ -14,6 +16,9 @@ use crate::{Error, Result, Store};
 
 /// Less of a broken pack than this is not worth its records.
 const SMALLEST_KEPT_BYTES: usize = 2 << 20;
+const BATCHES_AT_ONCE: usize = 8;
+/// A gateway's batch as it arrived, plain, and encoded.
+const BATCH_MEMORY_BYTES: usize = 2 << 20;
 
 /// A chunk as a client sent it. It is decoded, hashed and coded again in one turn on a thread, while
 /// it is in that core's cache.
@@ -24,6 +29,9 @@ pub trait SentChunk: Send + 'static {
 
 /// Why a chunk cannot be decoded.
 type Malformed = Box<dyn std::error::Error + Send + Sync>;
+
+/// The chunks of one batch, each with its form in a pack.
+type Unpacked = Result<Vec<(Encoded, Chunk)>, Malformed>;
 
 /// The plain bytes.
 impl SentChunk for Bytes {
@@ -53,13 +61,15 @@ impl Store {
         E: Into<Box<dyn std::error::Error + Send + Sync>> + Send,
     {
         let turn = self.0.memory.turn(upload.id).await;
-        let (mut batches, mut filling) = (pin!(batches), PackBuffer::new(self, upload.repository));
+        let batches = pin!(batches.map_err(Into::into));
+        let mut batches = pin!(self.unpack_ahead(batches));
+        let mut filling = PackBuffer::new(self, upload.repository);
         if turn.is_none() {
             filling.move_to_disk().await?;
         }
         let broken = loop {
-            match batches.next().await.map(|it| it.map_err(Into::<Malformed>::into)) {
-                Some(Ok(batch)) => self.add_chunks(&mut filling, batch).await?,
+            match batches.next().await {
+                Some(Ok((batch, _room))) => self.add_chunks(&mut filling, batch).await?,
                 Some(Err(error)) => {
                     let kind = error.downcast_ref().map(std::io::Error::kind);
                     let was_cut = kind.is_some_and(|kind| kind != std::io::ErrorKind::InvalidData);
@@ -88,15 +98,37 @@ impl Store {
         broken.map_or(Ok(()), Err)
     }
 
-    async fn add_chunks(&self, filling: &mut PackBuffer, batch: Vec<impl SentChunk>) -> Result<()> {
-        let prepare = || {
-            let unpacked = batch.into_iter().map(SentChunk::unpack);
-            unpacked.map(|it| it.map(|(plain, encoded)| (encoded, Chunk::new(plain)))).collect()
-        };
-        let prepared: Result<Vec<_>, Malformed> = background(prepare).await;
-        for (encoded, Chunk { hash, plain }) in
-            prepared.map_err(|error| Error::Body(error.into()))?
-        {
+    /// Unpacks batches in their order, up to the first that fails to arrive.
+    ///
+    /// A thread that sleeps between batches waits for a core each time, and the sender waits with it. So while
+    /// memory is plentiful, the next few are handed over as they come.
+    fn unpack_ahead<'a, C: SentChunk>(
+        &'a self,
+        batches: impl Stream<Item = Result<Vec<C>, Malformed>> + Unpin + 'a,
+    ) -> impl Stream<Item = Result<(Unpacked, Reservation), Malformed>> + 'a {
+        // The caller has room for one batch.
+        let own_room = Arc::new(Semaphore::new(1));
+        let arrivals = stream::try_unfold((batches, own_room), async |(mut batches, own_room)| {
+            let (memory, wait_for_own) = (&self.0.memory, || own_room.clone().acquire_owned());
+            let take_spare = || memory.take_if_plentiful(BATCH_MEMORY_BYTES);
+            if take_spare().is_none() {
+                drop(wait_for_own().await);
+            }
+            // No spare memory is kept before a batch has come, since its sender may be silent.
+            let Some(batch) = batches.try_next().await? else { return Ok(None) };
+            let free = own_room.clone().try_acquire_owned().ok();
+            let room = match free.or_else(take_spare) {
+                Some(room) => room,
+                None => wait_for_own().await.expect("never closed"),
+            };
+            Ok(Some(((batch, room), (batches, own_room))))
+        });
+        // `try_buffered` would let a failure overtake the batches that came before it.
+        arrivals.map(unpack).buffered(BATCHES_AT_ONCE)
+    }
+
+    async fn add_chunks(&self, filling: &mut PackBuffer, batch: Unpacked) -> Result<()> {
+        for (encoded, Chunk { hash, plain }) in batch.map_err(|error| Error::Body(error.into()))? {
             if !filling.chunks().fits(plain.len()) {
                 return Err(Error::WrongPackSize);
             }
@@ -106,4 +138,13 @@ impl Store {
         }
         filling.settle().await
     }
+}
+
+async fn unpack<C: SentChunk>(
+    arrival: Result<(Vec<C>, Reservation), Malformed>,
+) -> Result<(Unpacked, Reservation), Malformed> {
+    let (batch, room) = arrival?;
+    let unpacked = batch.into_iter().map(SentChunk::unpack);
+    let hashed = unpacked.map(|it| it.map(|(plain, encoded)| (encoded, Chunk::new(plain))));
+    Ok((background(|| hashed.collect()).await, room))
 }

@@ -83,8 +83,10 @@ impl Parts {
     /// is left to the next part, or to the end.
     pub(super) async fn keep_hashing(&self, part: &Part) {
         let behind = LONGEST_BACKLOG_BYTES.div_ceil(part.size().max(1));
-        let earlier = self.key(u64::from(part.number).saturating_sub(behind) as u32);
-        let earlier = self.store.metadata().glance().get(&earlier).await.ok().flatten();
+        let earlier = u64::from(part.number).checked_sub(behind).filter(|number| *number > 0);
+        let earlier = earlier.map(|number| self.key(number as u32));
+        let earlier =
+            self.store.metadata().glance().get_together(earlier).await.ok().flatten().flatten();
         let is_behind = earlier.is_some_and(|earlier| earlier.value.digest.is_none());
         // The node that was hashing may have stopped, so a backlog is looked at from the start.
         let (parts, first) = (self.clone(), if is_behind { 1 } else { part.number });

@@ -2,14 +2,17 @@
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tessera_chunking::{Chunker, Hash, Sha256, TreeHasher, verification_hash};
+use tessera_formats::Encoded;
 use tessera_runtime::{Budget, Meter, OverBudget, SharedHolder};
 use tessera_store::{
-    Blocklist, Error, Grantee, Hint, Pin, Pinned, Reach, RepositoryId, Root, Settings, StatedFile,
-    Store, Term, Upload, UploadId, WriteOptions,
+    Blocklist, Error, Grantee, Hint, Pin, Pinned, Reach, RepositoryId, Root, SentChunk, Settings,
+    StatedFile, Store, Term, Upload, UploadId, WriteOptions,
 };
 
 use crate::fixture::{
@@ -500,4 +503,30 @@ async fn a_shard_whose_upload_is_ended_does_not_bring_back_its_purged_first_file
     let roots = store.list_roots(upload.repository, None, 100).await.unwrap();
     assert_eq!(roots.len(), 19);
     assert!(roots.iter().all(|(sha256, _)| *sha256 != first));
+}
+
+/// A chunk that is not unpacked until its test lets it be.
+struct Held(Bytes, Option<mpsc::Receiver<()>>);
+
+impl SentChunk for Held {
+    fn unpack(self) -> Result<(Bytes, Encoded), Box<dyn std::error::Error + Send + Sync>> {
+        self.1.map(|release| release.recv_timeout(Duration::from_secs(60))).transpose()?;
+        self.0.unpack()
+    }
+}
+
+#[tokio::test]
+async fn a_pack_goes_on_arriving_while_its_first_batch_is_unpacked() {
+    let (store, chunks) = (store(), chunks(&noise(1, MIB)));
+    let (upload, (release, released)) = (upload(repository("ada"), 1), mpsc::channel());
+    let mut released = Some(released);
+    let batches = chunks.iter().enumerate().map(|(number, chunk)| {
+        if number == 3 {
+            release.send(()).unwrap();
+        }
+        Ok::<_, Infallible>(vec![Held(chunk.clone(), released.take())])
+    });
+    let name = tree(&chunks).pack_hash();
+    store.receive_pack(&upload, name, stream::iter(batches)).await.unwrap();
+    store.accept(&upload, &[stated(name, 0, &chunks)], async |_| false).await.unwrap();
 }

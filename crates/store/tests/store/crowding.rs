@@ -43,6 +43,7 @@ fn upload() -> Upload {
     Upload { repository: repository("a"), id: UploadId::random(), grantee: Grantee(random()) }
 }
 
+/// A node with memory to spare asks for more before it has packed what it has, unless its threads are simulated.
 async fn stall_a_pack(store: &Store, upload: Upload, mib: usize) {
     let (store, (name, chunks)) = (store.clone(), chunks(1, mib));
     let (body, stalled) = stalling(chunks);
@@ -70,6 +71,7 @@ async fn an_upload_passes_any_number_of_stalled_ones_and_still_fills_its_pack() 
 
 #[tokio::test(start_paused = true)]
 async fn a_pack_that_gets_no_turn_fills_on_disk() {
+    let _simulation = tessera_runtime::simulation::enter(0, None);
     let (store, upload) = (store_with_mib(1024), upload());
     for _ in 0..4 {
         stall_a_pack(&store, upload, 1).await;
@@ -82,6 +84,7 @@ async fn a_pack_that_gets_no_turn_fills_on_disk() {
 
 #[tokio::test(start_paused = true)]
 async fn a_slow_sender_gives_up_its_memory_only_on_a_crowded_node() {
+    let _simulation = tessera_runtime::simulation::enter(0, None);
     let store = store_with_mib(64);
     let spooled_after_a_slow_pack = async |seed| {
         let (name, chunks) = chunks(seed, 1);
@@ -136,8 +139,9 @@ fn resident_bytes() -> usize {
     line.trim().trim_end_matches(" kB").parse::<usize>().unwrap() << 10
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn stalled_uploads_remember_only_their_accounts_share_of_chunks() {
+    let _simulation = tessera_runtime::simulation::enter(0, None);
     let (store, upload) = (store_with_mib(16), upload());
     // One chunk of each of many full packs.
     let (mut firsts, mut terms) = (Vec::new(), Vec::new());
@@ -159,6 +163,8 @@ async fn stalled_uploads_remember_only_their_accounts_share_of_chunks() {
         tokio::spawn(async move { store.write(upload.repository, claim, options, body).await });
         stalled.await.unwrap();
     }
+    // The paused clock moves only once each has learned all that it can.
+    tokio::time::sleep(Duration::from_millis(1)).await;
     let grown_mib = resident_bytes().saturating_sub(before) / MIB;
     assert!(grown_mib < 160, "they hold {grown_mib} MiB");
 
