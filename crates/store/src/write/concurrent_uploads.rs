@@ -34,7 +34,15 @@ pub(super) struct Lead {
 
 /// The sampled chunks that this node's uploads are storing.
 #[derive(Default)]
-pub(crate) struct Leads(Mutex<HashMap<Hash, Lead>>);
+pub(crate) struct Leads(Mutex<Claims>);
+
+#[derive(Default)]
+struct Claims {
+    leads: HashMap<Hash, Lead>,
+    open_uploads: usize,
+    /// Those of uploads that have ended, oldest first. One that lags behind them has looked for their hints too early.
+    left_behind: VecDeque<Hash>,
+}
 
 /// One upload's state for sharing chunks with the others on its node.
 pub(super) struct ConcurrentUploads<'a> {
@@ -49,13 +57,14 @@ pub(super) struct ConcurrentUploads<'a> {
 impl<'a> ConcurrentUploads<'a> {
     pub(super) fn new(leads: &'a Leads, stored: &Stored) -> Self {
         let (claims, waited, has_given_up) = Default::default();
+        leads.0.lock().open_uploads += 1;
         Self { leads, stored: stored.subscribe(), claims, waited, has_given_up }
     }
 
     /// Gives another upload's lead for one of these chunks, or else claims them for a pack of ours.
     pub(super) fn claim(&mut self, chunks: &[Hash], ordinal: usize) -> Option<(Hash, Lead)> {
         let samples = chunks.iter().filter(|chunk| chunk.0[8].is_multiple_of(SAMPLING));
-        let mut leads = self.leads.0.lock();
+        let leads = &mut self.leads.0.lock().leads;
         let theirs = samples.clone().find_map(|chunk| {
             let lead = leads.get(chunk).filter(|lead| !lead.stored.same_channel(&self.stored))?;
             Some((*chunk, lead.clone()))
@@ -95,7 +104,18 @@ impl<'a> ConcurrentUploads<'a> {
 
 impl Drop for ConcurrentUploads<'_> {
     fn drop(&mut self) {
-        let mut leads = self.leads.0.lock();
-        self.claims.iter().for_each(|chunk| drop(leads.remove(chunk)));
+        let Claims { leads, open_uploads, left_behind } = &mut *self.leads.0.lock();
+        for chunk in self.claims.drain(..) {
+            match leads.get(&chunk).is_some_and(|it| self.stored.borrow().contains_key(&it.ordinal))
+            {
+                true => left_behind.push_back(chunk),
+                false => drop(leads.remove(&chunk)),
+            }
+        }
+        *open_uploads -= 1;
+        let kept = if *open_uploads == 0 { 0 } else { MAX_CLAIMS };
+        for old in left_behind.drain(..left_behind.len().saturating_sub(kept)) {
+            leads.remove(&old);
+        }
     }
 }

@@ -80,6 +80,23 @@ async fn like_files_that_arrive_together_are_stored_once() {
 }
 
 #[tokio::test]
+async fn an_upload_that_lags_finds_the_packs_of_one_that_has_ended_without_their_hints() {
+    let (store, file) = (store(), noise(1, 8 * MIB));
+    let later = edited(&file, 0..10, 2);
+    let overtaken = stream::once(async {
+        write(&store, repository("a"), &file).await;
+        for partition in store.metadata().partitions() {
+            let hints = tessera_metadata::Key::<tessera_store::Hint>::new(partition);
+            store.metadata().delete_all(hints).await.unwrap();
+        }
+        Ok::<_, Infallible>(Bytes::from(later.clone()))
+    });
+    let written = store.write(repository("b"), claim(&later), WriteOptions::default(), overtaken);
+    assert_reads(&store, &written.await.unwrap().1, &later).await;
+    assert!(unique_bytes(&store).await < 9 * MIB);
+}
+
+#[tokio::test]
 async fn an_upload_does_not_wait_for_ever_for_a_like_one_that_has_stalled() {
     let (store, file) = (store(), noise(1, 32 * MIB));
     let begun = stream::iter([Ok::<_, Infallible>(Bytes::copy_from_slice(&file[..20 * MIB]))]);
