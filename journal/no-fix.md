@@ -10,7 +10,7 @@ None of these fixes has been tried, except the last. Each test is expected to fa
 
 | Entry | To try | Test |
 |---|---|---|
-| A folder's retry undoes a commit, if its first try is over 200 commits back | Search all 15 minutes, but first let a commit pass that adds a file which the repository has never had. | `a_second_try_undoes_a_correction_after_200_commits` |
+| A folder's retry undoes a commit, if its first try is over 200 commits back | [Built since](bugs/retried_folder_upload_undoes_commit.md), for switched repositories. | None |
 | A stale replica skips a copy, if a tag has the branch's name | Confirm the branch's head too, and hold the request until both agree. | `a_stale_head_is_believed_if_a_tag_has_its_branchs_name` |
 | Two creations of a tag get a 503, and it shows the wrong message | Show none after two offers, and take the words from git where the hub has it. | `a_tag_shows_the_words_of_a_creation_that_failed` |
 | A purged file returns after a restore and a second undelete | Let a restore put tombstones in a deleted repository. | `a_second_undelete_brings_back_a_purged_file` |

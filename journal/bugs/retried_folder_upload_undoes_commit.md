@@ -22,7 +22,10 @@ At first a commit was compared once. That missed a first try which was still on 
 In a bucket, each step of a commit is compared anew, and depends on its keys as they were just before (`on_no_repeat` in `hub/src/key_repeats.rs`, `models/key_retry.pml`).
 To depend on the head would let one busy S3 writer starve it. If a later step is refused, the answer is a 503, and the next try gets the 412. A first try may have broken off between steps, so there one key that is put back is enough.
 
-**What remains.** The comparison misses a first try that is over 200 commits back. `parent_commit` is safe from that.
+At first only 200 commits were searched. After the switch, a full search now goes on to 5,000 if the index of paths has all of the commit's files (`a_second_try_undoes_no_correction_after_200_commits`).
+That costs a commit on so busy a branch one more read. One of old files alone also reads each commit of those 15 minutes that its node has not met. A deletion cannot be told from a new one so cheaply.
+
+**What remains.** The comparison misses a first try that is further back: 200 commits before the switch, or for deletions alone. `parent_commit` is safe from that.
 
 **Test.** `a_retried_upload_never_undoes_a_later_commit`, `nor_does_it_if_its_process_has_begun_another_upload` and `a_repeat_that_has_lost_its_cookies_is_told_to_name_a_parent_or_another_title` in
 `lab/scenarios/tests/clients/repeats.rs`. `lab/scenarios/tests/migration/second_tries.rs` has the late first try, and `a_first_try_that_lands_late_undoes_no_later_write` has it in a bucket.

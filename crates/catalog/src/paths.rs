@@ -92,6 +92,12 @@ impl Catalog {
         Ok(())
     }
 
+    /// Whether the index has every one of these files, as it does once a commit of them has been made.
+    pub async fn may_have_added(&self, repository: RepositoryId, files: &[Sha256]) -> Result<bool> {
+        let keys = Vec::from_iter(files.iter().map(|it| LastAdded::key(repository, it)));
+        Ok(self.metadata.get_many(&keys).await?.iter().all(Option::is_some))
+    }
+
     /// A path for each of these files, if any version that a ref reaches has one, with that ref.
     ///
     /// The newest versions are tried first, and the default branch before other refs. A file that is

@@ -22,7 +22,9 @@ pub(crate) const PATHS_AT_ONCE: usize = 256;
 /// A commit is compared with so many heads, if the legacy hub confirms none of them.
 const COMPARISONS: usize = 3;
 /// An earlier try is sought among so many of a branch's newest commits.
-pub(crate) const SEARCHED_COMMITS: usize = 200;
+const SEARCHED_COMMITS: usize = 200;
+/// Or among so many, after the switch, if the commit has only files that its repository has had before.
+pub(crate) const MOST_SEARCHED_COMMITS: usize = 5000;
 /// The legacy hub's log is read this far, and further if it ends with a recent commit.
 const LOG_LENGTHS: [usize; 2] = [40, SEARCHED_COMMITS];
 const TRIES_AT_ONCE: usize = 8;
@@ -261,9 +263,14 @@ impl Hub {
                     if let Some(seen) = seen.filter(|_| new_up_to.is_none()) {
                         self.catalog.learn_short_history(repository.id, seen).await?;
                     }
-                    self.catalog
-                        .recent_commits(place, LONGEST_RETRY, new_up_to, SEARCHED_COMMITS)
-                        .await
+                    let read =
+                        |most| self.catalog.recent_commits(place, LONGEST_RETRY, new_up_to, most);
+                    let log = read(SEARCHED_COMMITS).await?;
+                    let is_cut_off = log.as_ref().is_some_and(|it| it.len() == SEARCHED_COMMITS);
+                    match is_cut_off && self.brings_only_old_files(draft).await? {
+                        true => read(MOST_SEARCHED_COMMITS).await,
+                        false => Ok(log),
+                    }
                 })
             };
             let forced = hold(|| self.catalog.last_forced(repository.id, &proposal.branch));
@@ -296,6 +303,14 @@ impl Hub {
             }
         }
         Ok(tries)
+    }
+
+    /// Whether a commit puts some files, and a sample of them have all been committed before.
+    async fn brings_only_old_files(&self, draft: &Draft) -> tessera_catalog::Result<bool> {
+        let files =
+            outcomes(draft).into_iter().flatten().filter_map(|(_, file)| Some(file?.sha256));
+        let files = Vec::from_iter(files.take(PATHS_AT_ONCE));
+        Ok(!files.is_empty() && self.catalog.may_have_added(draft.repository.id, &files).await?)
     }
 
     /// Whether there is such a `commit`, and it has none of `outcomes`.

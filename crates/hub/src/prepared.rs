@@ -11,7 +11,7 @@ use tessera_chunking::Sha256;
 use tessera_runtime::Timestamp;
 use tessera_store::UploadedAgain;
 
-use crate::idempotency::{LONGEST_RETRY, Outcome, SEARCHED_COMMITS};
+use crate::idempotency::{LONGEST_RETRY, MOST_SEARCHED_COMMITS, Outcome};
 use crate::{Announced, Draft, Hub, Placement, Result, hold};
 
 /// So much of each file comes with a preupload.
@@ -84,7 +84,8 @@ impl Hub {
         };
         let (catalog, id) = (&self.catalog, draft.repository.id);
         let leads_to_it = async |head| {
-            let read = || catalog.recent_commits((id, head), LONGEST_RETRY, None, SEARCHED_COMMITS);
+            let read =
+                || catalog.recent_commits((id, head), LONGEST_RETRY, None, MOST_SEARCHED_COMMITS);
             let log = hold(read).await?;
             Result::<_>::Ok(log.map(|log| log.iter().any(|it| it.id == earlier)))
         };

@@ -65,17 +65,15 @@ async fn a_commit_that_others_of_its_title_overtake_is_made() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_a_second_try_undoes_a_correction_after_200_commits() {
-    let second_try = async {
-        let world = World::start().await?;
-        let model = world.old_model(ID).await?;
-        world.switch_all().await?;
-        ensure!(send_draft(&world).await? == 200);
+async fn a_second_try_undoes_no_correction_after_200_commits() -> Result<()> {
+    let world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    world.switch_all().await?;
+    for status in [200, 412] {
         for number in 0..200 {
-            write_note(&model, &format!("correction {number}")).await?;
+            write_note(&model, &format!("correction {number} before {status}")).await?;
         }
-        send_draft(&world).await
-    };
-    assert_eq!(second_try.await.unwrap(), 412, "known issue");
+        assert_eq!(send_draft(&world).await?, status);
+    }
+    ensure_file(&model, "main", NOTE, b"correction 199 before 412").await
 }
