@@ -41,7 +41,7 @@ A deadline that includes a queue turns a backlog into repeated work. But a write
 
 That alone fails for large packs. Sixteen of 64 MiB that share 5 MB/s all end after 215 s, and the deadline is 42 s. So a `Lane` lets in only the bytes that its engine has lately moved in a target time: 3 s for a disk, and 15 s for S3, whose requests have 60 s.
 A slow call sets that window, and a prompt one can only widen it, fourfold at most. No call counts as more than two thirds of it, so that small ones pass.
-On S3, which may limit each connection alone, a lane also [tries more than it has seen](bugs/distant_s3_gets_one_pack_at_a_time.md).
+On S3, which may limit each connection alone, a lane also [tries more than it has seen](bugs/distant_s3_gets_one_pack_at_a_time.md), and [begins open](cold-connections.md#the-lanes).
 
 The first estimate counted every call that ended during another. Calls that share an engine end together, so a newcomer saw a burst, and the window swung too wide: in the lane's test a call took over 7 s, with a target of 3. Each call now counts in proportion to the time that the two had in common.
 

@@ -10,6 +10,6 @@
 
 **Test.** `an_engine_that_limits_each_call_alone_soon_gets_many` and `trials_on_an_engine_that_calls_share_end_in_time` in `crates/runtime/src/lane.rs`.
 
-**What remains.** After a start the lane takes some rounds to open: one pack, two, then five. If a pack alone takes over 22 s, packs still go one at a time, since two on a shared link could both time out.
+**What remains.** That still took some rounds to open: one pack, two, then five. So a lane now [begins open](../cold-connections.md#the-lanes). Once a write has taken 30 s, packs that take over 22 s alone still go one at a time, since two on a shared link could both time out.
 
 **Cost.** On a saturated link, a write can take 45 s in its turn, where it took about 15 s. The link carries as much.
