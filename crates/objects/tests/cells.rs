@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,11 +13,12 @@ use tessera_objects::{
 };
 use tokio::sync::RwLock;
 
-/// A bucket whose writes hang while someone holds `stall`.
+/// A bucket whose writes hang while someone holds `stall`, and whose next reads find nothing while it has `misses`.
 #[derive(Default)]
 struct Stalling {
     bucket: MemoryBucket,
     stall: RwLock<()>,
+    misses: AtomicU32,
 }
 
 #[tessera_runtime::boxed]
@@ -27,7 +29,8 @@ impl Bucket for Stalling {
     }
 
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
-        self.bucket.get(name, range).await
+        let is_missed = self.misses.try_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
+        self.bucket.get(if is_missed { "absent" } else { name }, range).await
     }
 
     async fn stamp(&self, name: &str) -> Result<String> {
@@ -106,6 +109,17 @@ async fn a_busy_cell_gets_less_and_is_not_given_up_while_all_are_as_slow() {
         });
         stored.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_marker_that_appears_during_its_reading_is_read_and_one_that_hides_is_not_absent() {
+    let bucket = Arc::<Stalling>::default();
+    let markers = over(&[&bucket]).places().markers(tessera_objects::Place(0), "topic");
+    markers.put("a", "one".into()).await.unwrap();
+    bucket.misses.store(1, Relaxed);
+    assert_eq!(markers.get("a").await.unwrap().unwrap(), "one");
+    bucket.misses.store(u32::MAX, Relaxed);
+    assert!(matches!(markers.get("a").await, Err(Error::Unavailable { .. })));
 }
 
 #[tokio::test]
