@@ -296,6 +296,7 @@ mod tests {
         for _ in 0..rounds {
             let sent = Instant::now();
             sleep(150 * TRIP).await;
+            group.congestion.note_revisions(100, 0);
             group.congestion.note((sent, &group.members[0].progress.way), 0, Vec::new);
         }
     }
@@ -311,7 +312,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_lasting_congestion_holds_requests_and_only_new_ones_and_only_while_it_lasts() {
-        for (rounds, is_new, expected) in [(5, true, 0), (30, false, 0), (30, true, 73)] {
+        for (rounds, is_new, expected) in [(30, true, 0), (110, false, 0), (110, true, 71)] {
             let (lane, began) = (congested_lane(rounds).await, Instant::now());
             let request = |_| {
                 Timer::start().scope(async {

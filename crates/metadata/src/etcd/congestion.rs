@@ -4,12 +4,17 @@
 //! applies next to nothing, and loses its leader. So the queue must stand in the nodes, where calls merge
 //! into batches that cost etcd little more than single calls do.
 //!
+//! A long or uneven way makes reads slow too, and no rest would help with that. So they count only while
+//! members have also been seen to fall behind the log.
+//!
 //! No promise rests on this. It only decides when a request is sent.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+
+use super::progress::USUAL_GAP;
 
 /// A read may take this much longer than the way there and back, and this much for each of its keys.
 const ALLOWANCE: Duration = Duration::from_millis(50);
@@ -50,7 +55,10 @@ impl Way {
 }
 
 #[derive(Default)]
-pub(super) struct Congestion(Mutex<Option<Round>>);
+pub(super) struct Congestion {
+    latest: Mutex<Option<Round>>,
+    lagged_at: Mutex<Option<Instant>>,
+}
 
 /// Reads that were under way together.
 #[derive(Clone, Copy)]
@@ -66,6 +74,13 @@ pub(super) struct Round {
 }
 
 impl Congestion {
+    /// Notes that a member has shown the `later` revision, after another had shown the `earlier`.
+    pub(super) fn note_revisions(&self, earlier: i64, later: i64) {
+        if earlier.saturating_sub(later) > USUAL_GAP {
+            *self.lagged_at.lock() = Some(Instant::now());
+        }
+    }
+
     /// Notes that the second member, at the end of this `way`, has answered a read of so many `keys`, which
     /// was `sent` then. If it was slow, it is compared with the latest rounds of the `other_groups`.
     pub(super) fn note(
@@ -77,9 +92,12 @@ impl Congestion {
         let (ended, took) = (Instant::now(), sent.elapsed());
         let is_sure = self.latest().is_some_and(|it| it.pause > SURE_PAUSE);
         let allowance = if is_sure { ALLOWANCE / 2 } else { ALLOWANCE };
-        let beyond = took.saturating_sub(allowance + ALLOWANCE_FOR_A_KEY * keys as u32);
+        let beyond = match self.lagged_at.lock().is_some_and(|at| at.elapsed() < MEMORY) {
+            true => took.saturating_sub(allowance + ALLOWANCE_FOR_A_KEY * keys as u32),
+            false => Duration::ZERO,
+        };
         let own_delay = if beyond.is_zero() { beyond } else { own_delay(other_groups()) };
-        let mut latest = self.0.lock();
+        let mut latest = self.latest.lock();
         let excess = beyond.saturating_sub(way.note(took).max(own_delay));
         let calm = Round { ended, took, excess, pause: Duration::ZERO, calm_until: ended };
         *latest = Some(match latest.filter(Round::is_recent) {
@@ -93,7 +111,7 @@ impl Congestion {
     }
 
     pub(super) fn latest(&self) -> Option<Round> {
-        self.0.lock().filter(Round::is_recent)
+        self.latest.lock().filter(Round::is_recent)
     }
 }
 
@@ -137,6 +155,7 @@ mod tests {
                 0,
                 Vec::new,
             );
+            ours.note_revisions(100, 0);
             ours.note((sent, &way), 0, || Vec::from_iter(other.latest()));
             pauses.push(ours.latest().unwrap().pause.as_millis());
         }
@@ -164,6 +183,7 @@ mod tests {
         let (congestion, way, sent) = (Congestion::default(), Way::default(), Instant::now());
         congestion.note((sent, &way), 0, Vec::new);
         sleep(MEMORY / 2).await;
+        congestion.note_revisions(100, 0);
         (0..4).for_each(|_| congestion.note((sent, &way), 0, Vec::new));
         assert_eq!(congestion.latest().unwrap().pause, Duration::ZERO);
     }
@@ -172,5 +192,17 @@ mod tests {
     async fn a_way_that_has_grown_longer_is_learned() {
         let pauses = pauses(&[&[1][..], &[80; 500]].concat(), 0).await;
         assert!(pauses[20] > 0 && pauses[500] == 0, "{pauses:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_reads_bring_no_pause_while_the_members_keep_up() {
+        let (congestion, way) = (Congestion::default(), Way::default());
+        for ms in [1, 300, 300, 300].repeat(10) {
+            let sent = Instant::now();
+            sleep(Duration::from_millis(ms)).await;
+            congestion.note_revisions(0, 100);
+            congestion.note((sent, &way), 0, Vec::new);
+            assert_eq!(congestion.latest().unwrap().pause, Duration::ZERO);
+        }
     }
 }

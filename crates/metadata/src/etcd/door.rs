@@ -17,8 +17,8 @@ use super::congestion::Congestion;
 /// With a pause of twice this, half are let in.
 const BEARABLE_PAUSE: Duration = Duration::from_millis(150);
 
-/// A shorter burst is left to the batches.
-const LONGEST_BURST: Duration = Duration::from_secs(3);
+/// A shorter burst or fault is left to the batches. Requests that were held in it would only prolong it.
+const LONGEST_BURST: Duration = Duration::from_secs(15);
 
 /// A held request looks again after up to this long, so that not all go on at once.
 const LOOK_INTERVAL: Duration = Duration::from_secs(3);

@@ -135,6 +135,7 @@ impl Pairs {
             catching_up -= usize::from(was_behind);
             let Some(answer) = answer else { return Ok(None) };
             if !was_behind && first_answers.len() == 1 && is_of_single_keys {
+                group.congestion.note_revisions(first_answers[0].1, answer.revision);
                 let way = &group.members[answer.place].progress.way;
                 group
                     .congestion

@@ -16,7 +16,7 @@ use super::backoff::{LONGEST_PAUSE, POLL_PAUSE, pause};
 use super::congestion::{Congestion, Way};
 
 /// A sound member is often this many revisions behind, and often takes this long to answer.
-const USUAL_GAP: i64 = 8;
+pub(super) const USUAL_GAP: i64 = 8;
 const USUAL_ANSWER_TIME: Duration = Duration::from_millis(4);
 
 /// A strained member is left alone for the lesser of these: this long for each further revision that it

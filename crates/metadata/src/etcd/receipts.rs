@@ -144,6 +144,7 @@ impl Receipt<'_> {
                 continue;
             };
             let answer = Some(Answer::new(place, response)).filter(|it| group.joined.owns(it))?;
+            group.congestion.note_revisions(revision, answer.revision);
             if let Some(verdicts) = self.verdicts(&answer).filter(|_| group.counts(&answer)) {
                 return Some((answer, verdicts));
             }
