@@ -101,10 +101,8 @@ impl Hub {
 
     /// Notes whether a name's record would allow a read without a token. A failure leaves that unknown.
     async fn guess_visibility(&self, name: &RepositoryName) {
-        if let Ok(Some(found)) = self.catalog.lookup(name).await
-            && !(found.deleted || found.gated)
-        {
-            self.visibilities.note(name, !found.private);
+        if let Ok(Some(found)) = self.catalog.lookup(name).await {
+            self.visibilities.note_record(&found);
         }
     }
 
