@@ -9,6 +9,9 @@
 **Fix.** A token that has passed its trial in a repository had no limit there. If the hub later refuses it that one, and allows others of the same organisation, the token is tried everywhere again and loses what is refused.
 It gets that back if the hub relents. A refusal under the user's own name, or in half of an organisation's repositories, is still a limit. So is one in a repository where the token has never passed.
 
+A test of this fix found two routes that it had left. "Half" counted only the repositories that had switched, so up to 32 others are now tried before that verdict.
+And a later change of the member's role made the same refusal look like a limit again, since no sample gave what he had had.
+
 Nothing tells such a member from a token that the hub narrows in silence to most of an organisation and all of its user's own. That token now keeps what was made in Tessera.
 A restore from before the loss takes the token to be limited, as it did.
 

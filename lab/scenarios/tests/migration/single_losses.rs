@@ -119,3 +119,31 @@ async fn a_token_that_is_refused_in_most_of_them_has_a_limit_of_its_own() -> Res
     };
     eventually("its limit is known", is_known).await
 }
+
+#[tokio::test]
+async fn the_repositories_that_have_not_switched_count_towards_most() -> Result<()> {
+    let (world, liar) = with_five().await?;
+    for name in 'f'..='j' {
+        secret(&world, &format!("lab/{name}")).await?;
+    }
+    let _taken = take(&liar, "cde", BOB);
+    until_refused(&world, "lab/e").await?;
+    until_he_writes(&world, &["cat/here", "lab/a"]).await
+}
+
+#[tokio::test]
+async fn his_role_may_change_afterwards() -> Result<()> {
+    let (world, liar) = with_five().await?;
+    // It is one of the two that every examination tries.
+    let _taken = take(&liar, "a", BOB);
+    through(&world, CAT, "cat/own").at(&world.legacy.url).create(true).await?;
+    until_refused(&world, "lab/a").await?;
+    until_he_writes(&world, &["cat/here"]).await?;
+    let demoted = take(&liar, "bcde", "hf_reader");
+    until_refused(&world, "lab/b").await?;
+    until_he_writes(&world, &["cat/here"]).await?;
+    ensure_readable(&through(&world, CAT, "lab/b")).await?;
+    demoted.end();
+    until_he_writes(&world, &["lab/b", "cat/here"]).await?;
+    ensure_closed(&through(&world, CAT, "lab/a")).await
+}
