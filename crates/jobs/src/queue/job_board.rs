@@ -249,3 +249,46 @@ impl<T: Task> Queue<T> {
         join_all(boards.map(clear)).await.into_iter().collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Clone, Debug, Serialize, Deserialize)]
+    struct Chore;
+
+    impl Task for Chore {
+        const JOB_TABLE: &'static str = "chore";
+        const NOTICE_TABLE: &'static str = "chore-notice";
+        type Subject = String;
+        type Part = ();
+
+        fn jobs_of(partition: Partition, _: &String) -> Key<Job<Self>> {
+            Key::new(partition)
+        }
+
+        fn account(&self) -> &str {
+            ""
+        }
+
+        fn bytes_left(&self) -> u64 {
+            0
+        }
+    }
+
+    #[test]
+    fn demand_comes_first_then_short_jobs_and_then_the_longest() {
+        let long = |bytes| Notice::<Chore>::of_long_job(FIRST_BOARD, bytes);
+        let in_order = [
+            Notice::of_demand(FIRST_BOARD, "name".into(), false),
+            Notice::at(Timestamp::now(), FIRST_BOARD),
+            long(u64::MAX),
+            long(2 << 30),
+            long(20 << 20),
+            long(0),
+        ];
+        assert!(in_order.is_sorted_by(|one, next| one.rank() < next.rank()));
+        // None of those is moved while its job is due.
+        assert!(in_order[2..].iter().all(|it| it.says(Some(AT_ONCE)) && !it.says(None)));
+    }
+}
