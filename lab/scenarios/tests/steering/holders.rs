@@ -17,7 +17,9 @@ const SIZE: usize = 100_000;
 async fn cold_downloads_go_to_the_gateway_beside_their_disk_until_it_dies() -> Result<()> {
     let disks = DiskServers::start(3).await?;
     let start = async |machine| -> Result<Node> {
-        let mut node = disks.node().env("TESSERA_MACHINE", machine).start().await?;
+        // With a cache, a gateway that was once chosen by chance would keep those downloads.
+        let options = disks.node().args(&["--cache-memory", "0"]);
+        let mut node = options.env("TESSERA_MACHINE", machine).start().await?;
         let url = node.url.clone();
         restart_with(&mut node, "TESSERA_DIRECT_URL", &url).await.map(|()| node)
     };

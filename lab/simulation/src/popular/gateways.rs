@@ -1,4 +1,4 @@
-//! The gateways, and a stand-in for steering, whose probes need real sockets. It follows the same costs.
+//! The gateways, and a stand-in for steering, whose probes need real sockets. It goes by caches and load alone.
 
 use std::sync::Arc;
 
