@@ -81,6 +81,15 @@ These are 275 windows with eight jobs each, in virtual time, 10 ms from the hub.
 **So a hub of middling strength has a longer queue on average,** since the windows open together whenever it drains. Neither slower growth nor longer pauses changed that.
 Our first limit was 100 ms. A weak hub's first answers then counted as prompt, and its mean time in the first four seconds rose from 304 to 443 ms.
 
+`tessera-lab measure legacy-load` has one real node and a hub that serves 330 a second. These are two runs of each build in turn, on an overloaded machine. The newer has this stage's other changes too.
+
+| | Before | After |
+|---|---|---|
+| After `migrate start`: pulls on time, %; their p99, ms | 99.95, 100; 42, 40 | 100, 100; 52, 47 |
+| After the cut-in, when tokens' examinations use the window | 90.8, 98.1; 180, 112 | 91.7, 88.1; 138, 161 |
+
+Both builds miss the 99% after the cut-in. Two such runs cannot say whether the new window makes that worse.
+
 A hub that counts requests answers promptly until it refuses, so promptness is ignored for a minute after a 429. A hub over 40 ms away gets the old rule.
 
 Each job now has one place in the window's queue. Four sweeps had 32, ahead of every strand's next request. And a worker no longer shrinks its window for a report from before it began.
