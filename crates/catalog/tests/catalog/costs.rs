@@ -113,3 +113,15 @@ async fn a_node_reads_each_recent_commit_once_and_a_short_history_in_two_calls()
     assert_eq!(recent(&node, made[0], HOUR, None, 5).await, (made[..5].to_vec(), 0));
     assert_eq!(recent(&world.other_node(), made[0], Duration::ZERO, None, 200).await, (vec![], 1));
 }
+
+#[tokio::test]
+async fn a_short_history_whose_head_is_at_hand_is_read_in_one_call() {
+    let world = world_with(1).await;
+    let (id, file) = (world.repository.id, world.upload("text").await);
+    let head = world.catalog.commit(&world.repository, &proposal([put("a", file)])).await.unwrap();
+    let node = world.other_node();
+    world.engine.take_cost();
+    node.learn_short_history(id, head).await.unwrap();
+    let log = node.recent_commits((id, head.commit), Duration::from_secs(3600), None, 200).await;
+    assert_eq!((log.unwrap().unwrap().len(), world.engine.take_cost().reads), (3, 1));
+}
