@@ -63,6 +63,7 @@ A sweep tries 32 tokens at once instead of 8, still within the node's window. Ne
 ## Wrong guesses
 
 - **That every sweep could enter its repository.** A test allows 15 commits for each switch, and found 15.09. Where the owner has no token, nobody can be completing the list, so a read will do.
+- **That a living node's round gets on.** A test cut one gateway off from the hub. It renewed its lease while every trial timed out, and sound gateways waited for it. The first unanswered trial now ends the lease.
 - **That the model could take all this at once.** With an upgrade, a second token and a retrial, Spin did not end in three minutes. `models/lazy_rights.pml` now has three stories, and 3.3 million states.
 
 ## What still stands in the way

@@ -11,6 +11,7 @@ use tessera_accounts::Token;
 use tessera_jobs::{Lease, Timestamped, has_passed};
 use tessera_metadata::{FormatLevel, Key, Record};
 use tessera_runtime::Timestamp;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::TokenRights;
@@ -41,10 +42,12 @@ impl Timestamped for LongRound {
 
 #[tessera_runtime::boxed]
 impl TokenRights {
-    /// Makes the `round` that this record of a token calls for, or fails if another node is making it.
+    /// Makes the `round` that this record of a token calls for, or fails if another node is making it. The round tells when a
+    /// trial goes `unanswered`. It then leaves the lease to others, who may reach the hub.
     pub(super) async fn unless_under_way(
         &self,
         token: &Token,
+        unanswered: &Notify,
         round: impl Future<Output = Result<()>> + Send,
     ) -> Result<()> {
         let id = token.id();
@@ -68,11 +71,13 @@ impl TokenRights {
             match Lease::take_if_due(&self.metadata, key.clone(), STALLED_AFTER).await {
                 Ok(Some(lease)) => {
                     has_lease = true;
-                    lease.renew_during(pending()).await
+                    lease.renew_during(unanswered.notified()).await;
+                    has_lease = self.metadata.delete(&key).await.is_err();
                 }
-                Ok(None) => Err(Error::TokenUntried(id)),
-                Err(_) => pending().await,
+                Ok(None) => return Err(Error::TokenUntried(id)),
+                Err(_) => {}
             }
+            pending().await
         };
         let outcome = tokio::select! {
             biased;

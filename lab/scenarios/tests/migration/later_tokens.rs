@@ -1,7 +1,7 @@
 //! What an owner's first token has found out spares the later ones their reads, and gives them no right.
 
 use anyhow::{Result, ensure};
-use lab_cluster::{Liar, Node};
+use lab_cluster::{Liar, Lie, Node};
 use lab_scenarios::eventually;
 
 use crate::git::rename;
@@ -66,9 +66,9 @@ async fn a_later_token_costs_no_read_of_its_owners_repositories_or_of_every_part
 }
 
 #[tokio::test]
-async fn a_second_gateway_does_not_repeat_a_long_round() -> Result<()> {
+async fn a_second_gateway_repeats_a_long_round_only_if_that_gets_no_answers() -> Result<()> {
     let setup = Setup { legacy: &["--user=cat:hf_cat:lab"], ..Setup::default() };
-    let world = World::with(setup).await?;
+    let (world, liar) = World::with_liar(setup).await?;
     secret(&world, "lab/a").await?;
     for number in 0..200 {
         world.direct(&format!("lab/m{number}")).create(true).await?;
@@ -85,7 +85,13 @@ async fn a_second_gateway_does_not_repeat_a_long_round() -> Result<()> {
     model.client().get("/api/whoami-v2").await?;
     ensure_readable(&model).await?;
     assert_eq!(calls(&second, "migration-swept", "").await?, 0);
-    Ok(())
+
+    let _silent = liar.tell(Lie::refuse(|_, path| path.starts_with("/lab/m"), 503, ""));
+    eventually("the second gateway begins a round", async || {
+        model.client().get("/api/whoami-v2").await?;
+        Ok(calls(&second, "migration-swept", "").await? > 0)
+    })
+    .await
 }
 
 /// Dan's token has been tried, at a time when only `lab/a` had switched. The others have switched since.
