@@ -18,7 +18,7 @@ Afterwards the log grew by 280 to 300 entries a second, of which only about 100 
 | `congestion.rs` | If two rounds of reads in a row take over 50 ms too long, a node rests between batches. The pause grows by steps to 14 times the excess, at most 2 s, and halves every 0.7 s. Past 75 ms of pause, the allowance is 25 ms. |
 | Against false alarms | The way to that member is subtracted, or twice what other groups take. And [a member must have been seen to lag](bugs/longer_way_to_etcd_holds_requests_for_good.md) in the last 5 s. |
 | `batcher.rs` | Background work rests twice as long. |
-| `door.rs` | After 15 s of rests, only a share of new requests may make their first call: 150 ms over the pause. The others wait until it is short. They are not refused, because old clients would not try again. |
+| `door.rs`, [since removed](#why-the-door-was-removed) | After 15 s of rests, only a share of new requests may make their first call: 150 ms over the pause. The others wait until it is short. They are not refused, because old clients would not try again. |
 | `pairs.rs` | A strained group's reads wait for late members, stay out of the log, and make no audits. |
 | `leader.rs` | While a write is slow, the node asks for the members' status. It probes only if the leader is silent, or anyone shows a later term. |
 | The guard | etcd logs a request after 2 s, and not 100 ms. |
@@ -73,6 +73,19 @@ Four disks that move 5 MB/s served files of 2 MB through four gateways, to clien
 
 A disk's queue goes by arrival, so by our reading every call gets its turn just as its client leaves. [Clients who wait](bugs/queued_writes_collapse_own_disks.md) get the whole capacity.
 Newest first would not do, since a write needs the same choice from three disks. The trial orders a standing queue by a lot from the object's name. It is not in the product: no test has run on it, and it does nothing for reads, or for the queue for memory.
+
+## Why the door was removed
+
+Sixteen writers kept a group busy, while another gateway's link to it added 0 to 150 ms each way at random. Such a link makes members seem to lag, so the guard against false alarms did not hold.
+
+| Build, one run each | That gateway's median read | Slowest | Over 10 s, of 100 |
+|---|---|---|---|
+| `4378058e` | 0.3 s | under 1 s | 0 |
+| With the door | 2.5 s | 22 s or more | 13 |
+| Without it | 0.8 s | 3.3 s | 0 |
+
+It was the second time that the door had held honest requests, and under a real overload it had stopped helping. So it is now [a trial](trials/door-for-congested-groups.patch), which applies to the commit that removed it.
+The figures above, and those of 500 machines, were taken with it. We did not repeat them. The rests remain, and still slow such a gateway: see `uneven_link_slows_a_busy_groups_reads` among the known issues.
 
 ## Wrong guesses
 

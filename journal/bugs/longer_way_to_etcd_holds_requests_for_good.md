@@ -10,4 +10,6 @@
 
 **Test.** `slow_reads_bring_no_pause_while_the_members_keep_up` and `a_way_that_has_grown_longer_is_learned`, in `crates/metadata/src/etcd/congestion.rs`.
 
+An uneven link to a busy group then did the same, so [nothing holds new requests any more](../congested-groups.md#why-the-door-was-removed). `however_long_congestion_lasts_a_request_waits_only_for_the_rest` tests that.
+
 **What remains.** If followers lag for their disks while a node's way to its only group grows longer, that node still rests. It learns the way at 2 ms a second.

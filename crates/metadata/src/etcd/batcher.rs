@@ -9,7 +9,7 @@
 //! nothing of the group's load, so such a batch leaves its room to calls that need no disk.
 //!
 //! A group that is [strained](super::progress) gets less: no batch leaves its room, and the lane rests before it closes the next.
-//! Work in the background rests twice as long, and a new request may have to wait at the [door](super::door).
+//! Work in the background rests twice as long.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -21,7 +21,6 @@ use tessera_runtime::phase;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
-use super::door::Door;
 use super::group::Group;
 use super::metrics::LaneMetrics;
 use crate::{Error, Result};
@@ -70,13 +69,10 @@ impl<B: Batch> Lane<B> {
     }
 
     pub(super) async fn call(self: &Arc<Self>, call: B::Call) -> Result<B::Answer> {
-        if !phase::is_in_request() {
-            if let Some(strain) = self.group.strain() {
-                sleep_until(strain.ends_at + strain.pause).await;
-            }
-        } else if phase::is_on_first_trip() && !self.group.door.lets_in(&self.group.congestion) {
-            self.group.metrics.held_requests.inc();
-            Door::wait(&self.group.congestion).await;
+        if !phase::is_in_request()
+            && let Some(strain) = self.group.strain()
+        {
+            sleep_until(strain.ends_at + strain.pause).await;
         }
         let (reply, answer) = oneshot::channel();
         {
@@ -311,21 +307,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_lasting_congestion_holds_requests_and_only_new_ones_and_only_while_it_lasts() {
-        for (rounds, is_new, expected) in [(30, true, 0), (110, false, 0), (110, true, 71)] {
-            let (lane, began) = (congested_lane(rounds).await, Instant::now());
-            let request = |_| {
-                Timer::start().scope(async {
-                    if !is_new {
-                        timed(Phase::Metadata, async {}).await;
-                    }
-                    timed(Phase::Metadata, lane.call(())).await.unwrap() - began
-                })
-            };
-            let (waits, ()) =
-                tokio::join!(join_all((0..80).map(request)), congest(&lane.group, 60));
-            assert_eq!(waits.iter().filter(|wait| **wait > 9 * SYNC).count(), expected);
-            assert_eq!(waits.iter().filter(|wait| **wait < 2 * SYNC).count(), 80 - expected);
-        }
+    async fn however_long_congestion_lasts_a_request_waits_only_for_the_rest() {
+        let (lane, began) = (congested_lane(110).await, Instant::now());
+        let request = |_| {
+            Timer::start()
+                .scope(async { timed(Phase::Metadata, lane.call(())).await.unwrap() - began })
+        };
+        let (waits, ()) = tokio::join!(join_all((0..80).map(request)), congest(&lane.group, 60));
+        assert!(waits.iter().all(|wait| *wait < 2 * SYNC), "{waits:?}");
     }
 }

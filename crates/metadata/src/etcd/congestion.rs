@@ -69,8 +69,6 @@ pub(super) struct Round {
     /// The least time that one of them took beyond its allowance.
     excess: Duration,
     pub(super) pause: Duration,
-    /// When the latest round without a pause ended.
-    pub(super) calm_until: Instant,
 }
 
 impl Congestion {
@@ -99,13 +97,13 @@ impl Congestion {
         let own_delay = if beyond.is_zero() { beyond } else { own_delay(other_groups()) };
         let mut latest = self.latest.lock();
         let excess = beyond.saturating_sub(way.note(took).max(own_delay));
-        let calm = Round { ended, took, excess, pause: Duration::ZERO, calm_until: ended };
+        let calm = Round { ended, took, excess, pause: Duration::ZERO };
         *latest = Some(match latest.filter(Round::is_recent) {
             None => calm,
             Some(same) if sent < same.ended => Round { excess: same.excess.min(excess), ..same },
             Some(before) => match before.next_pause(excess) {
                 pause if pause < SHORTEST_PAUSE => calm,
-                pause => Round { pause, calm_until: before.calm_until, ..calm },
+                pause => Round { pause, ..calm },
             },
         });
     }

@@ -33,7 +33,6 @@ use super::checkpoints::{Claim, Written};
 use super::confirm::{Confirmation, Opinion};
 use super::congestion::Congestion;
 use super::divergence::Disputes;
-use super::door::Door;
 use super::group_identity::Joined;
 use super::inspection::disagreement;
 use super::leader;
@@ -88,7 +87,6 @@ pub(super) struct Group {
     /// Wakes the search for the [leader](super::leader).
     pub(super) leader_is_unknown: Notify,
     pub(super) congestion: Congestion,
-    pub(super) door: Door,
     pub(super) hedging: Hedging,
     /// Apart from that of reads, because a receipt also waits for its member's disk.
     pub(super) receipt_hedging: Hedging,
@@ -141,7 +139,6 @@ impl Group {
             attention,
             leader_is_unknown: Notify::new(),
             congestion: Congestion::default(),
-            door: Door::default(),
             hedging: Hedging::default(),
             receipt_hedging: Hedging::default(),
             metrics,

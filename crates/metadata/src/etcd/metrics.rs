@@ -14,7 +14,6 @@ pub(super) struct Metrics {
     pub(super) scans: LaneMetrics,
     pub(super) commits: LaneMetrics,
     pub(super) hedges: Counter,
-    pub(super) held_requests: Counter,
     pub(super) glances: Counter,
     pub(super) reads_of_two: Counter,
     pub(super) logged_reads: Counter,
@@ -69,8 +68,6 @@ impl Metrics {
         let help =
             "Batches of reads that asked two members, since the third had answered them before";
         registry.register("reads_of_two", help, self.reads_of_two.clone());
-        let help = "Requests that had to wait, because an etcd group had more than it could do";
-        registry.register("held_requests", help, self.held_requests.clone());
         let help = "Reads sent again to a member that was behind another";
         registry.register("repeated_reads", help, self.repeated_reads.clone());
         for (name, lane) in [("get", &self.gets), ("scan", &self.scans), ("commit", &self.commits)]
