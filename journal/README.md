@@ -11,7 +11,9 @@ The testers and reviewers that these pages name are models.
 |---|---|---|
 | Measuring | [The main job](main-job.md), [its data](checkpoint-data.md), [the baseline](baseline.md) | That processor time is steady on a shared machine. |
 | | [The figures of release 0.4](release-0.4-figures.md), and [of earlier builds](earlier-figures.md) | That 2 GB would show what 10 GB costs. |
-| | [Where the time goes on 500 machines](where-the-time-goes.md) | That the orders sink the first etcd group, and that the disks are slow. |
+| | [Where the time goes on 500 machines](where-the-time-goes.md), and [where it went in 0.4](where-the-time-went.md) | That the orders sink the first etcd group, and that the disks are slow. |
+| | [The checks and doubts of the speed work after 0.4](speed-after-0.4.md) | |
+| | [Transfers that fail on one machine](transfers-given-up.md) | That a regression made them fail. |
 | | [From 16 machines to 128](scaling.md) | That a busy etcd was what held migration back. |
 | | [The commits of a migrated repository](a-repositorys-commits.md) | That one job could take a repository to its switch in eight. |
 | | [Migration with a thousand workers](many-workers.md) | That pushes, and not new members, would keep a large account from switching. |
@@ -36,12 +38,14 @@ The testers and reviewers that these pages name are models.
 | | [Sending](sending.md) | That the copy was worth removing, and that huge pages are free. |
 | | [The cache](cache.md) | That one hop must beat two. |
 | | [What the path to a cell costs](cell-cost.md) | That a full Ceph pays much for each request. |
-| | [What the cache keeps](cache-policy.md) | That read-ahead was being evicted, and that a cache which holds more must cost less. |
+| | [What the cache keeps](cache-policy.md) | That a cache which holds more must cost less. |
+| | [Read-ahead that was evicted before it was sent](evicted-read-ahead.md) | That a trace had ruled it out. |
 | | [A congestion window for each cell](cell-window.md) | That a cell's usual time can be learned while it is busy. |
 | | [A cold node's first second](cold-start.md) | That cheaper changes add up to a faster node, and that a full disk should be shared fairly. |
 | | [Why a new node's first seconds were late](first-seconds.md) | That a wait for metadata is a wait for its disk or its writer. |
 | | [Being on time on separate machines](steering.md) | That a resolve waited for etcd, and that three good runs meant that we had arrived. |
 | | [Steering by what each gateway has cached](steering-by-cache.md) | That fetching less would put the rest on time, and that reading from every etcd member is free. |
+| | [Steering to the machine that holds the bytes](steering-to-holders.md) | That every client takes two ranges of one pack. |
 | | [When steering goes wrong](steering-failures.md) | That a client which survives a dead node also survives a frozen one. |
 | | [Past saturation](overload.md) | That late downloads show that a gateway is full, and that slowing them would help. |
 | | [Four small gateways in an overload](small-gateways.md) | That the first reads of held downloads make the share on time fall after 8 s. |
@@ -85,6 +89,7 @@ The testers and reviewers that these pages name are models.
 | | [Pulls before the switch](unswitched-reads.md) | That history's order is the order to copy in. |
 | | [A pull is the file's migration](one-reading.md) | That ranges must follow the reading for a first download to be quick. |
 | | [What a pull waits for during a migration](migration-waits.md) | That more connections are faster, and that every read must wait for a seal. |
+| | [Migration's start and tail](migration-tail.md) | |
 | | [Not overloading the legacy hub](legacy-load.md) | That a benchmark on one machine could show whether gradual enrolment helps. |
 | | [Resuming the copy of a long file](resumed-copies.md) | |
 | | [A purge waits for the switch](purge-after-the-switch.md), [one note for each tag](one-note-for-each-tag.md) | That a late answer must be acknowledged. |
@@ -117,15 +122,18 @@ The testers and reviewers that these pages name are models.
 | | [200 million records](metadata-size.md), [backup](backup.md) | That a page with a limit costs etcd only that page. |
 | | [Answers that grew with the store](large-stores.md) | |
 | | [A token is used before it is examined](first-use-of-a-token.md) | That a download's URL ends with its token, whether or not that has a record. |
+| | [Examining a token without its owners' repositories](tokens-without-repositories.md) | |
 | | [Asking etcd less, and waiting for it less](metadata-calls.md) | That a frozen leader costs only its election. |
 | | [Who calls the metadata](fewer-calls.md) | That a push's reads were many because a lane splits them. |
 | | [The round trips of a cold pull](round-trips.md) | That making a stream begins its fetch. |
 | | [A pull decides each thing once](deciding-once.md), [which requests a client is spared](client-requests.md) | That the test of round trips counted all that a new token waits for. |
 | | [What a frozen etcd follower costs](frozen-follower.md) | That it caused the run's longest wait, and that small pages are gentle. |
 | | [What a push waits for](pushes.md) | |
+| | [The trips of a push](trips-of-a-push.md) | |
 | | [More partitions](splitting.md), [an etcd member at a new address](member-addresses.md) | That a record's key says where it belongs. |
 | | [Reading from the quicker two members](two-member-reads.md), [what etcd costs](etcd-cost.md) | That two equal answers are enough, and that syncing often is free. |
 | | [Less work for an etcd member that is behind](lagging-members.md) | That keeping every sync suffices. |
+| | [Congested groups](congested-groups.md), and [packets to etcd](packets-to-etcd.md) | That a delay alone shows congestion. |
 | | [Reads that do not wait for etcd's disk](reads-beside-syncs.md), [where its requests come from](etcd-requests.md) | That a read waits for the log, and that three members sync at different times. |
 | | [Moving partitions between etcd groups](regrouping.md) | That a position in its name protects an object wherever its pin is. |
 | | [Believing etcd only with proof](metadata-proof.md) | That a read through the log is an answer of the whole group. |
@@ -139,6 +147,7 @@ The testers and reviewers that these pages name are models.
 | | [Restoring on own disks](restoring-on-disks.md) | That the disks which survive are enough to write a claim. |
 | | [The disk server and its protocol](own-disks-server.md) | That a label needs only two marks, and that a holder must be told what to do. |
 | | [What a write costs on own disks](own-disks-writes.md) | That checksums cost their arithmetic, and not their passes over memory. |
+| | [Cold connections to disks](cold-connections.md) | That idle disks answer in two round trips. |
 | | [Pushes on busy disks](writes-on-busy-disks.md) | That long packs made pushes late, and then that they never did. |
 | | [The second key, and other holes of own disks](own-disks-holes.md) | That no gateway ever writes an entry of a log twice. |
 | | [Nothing waits while it holds what others need](nothing-stands-still.md) | |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[On 500 machines](where-the-time-goes.md) the disks were 5% busy. Yet waits for disk servers were 23% of a push's time, and most of the 31% that cold reads took of a pull's.
+[On 500 machines](where-the-time-went.md) the disks were 5% busy. Yet waits for disk servers were 23% of a push's time, and most of the 31% that cold reads took of a pull's.
 Each of 275 nodes calls 227 disk servers, so most calls are among the first on their connection. Loopback shows nothing of what that costs.
 
 So we built [a network](trials/chain-of-holders.patch) like those machines': a tunnel in user space, a round trip of 8 ms and packets of up to 60,000 bytes. Behind it, 227 real servers keep their objects in memory.

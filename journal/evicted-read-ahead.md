@@ -2,7 +2,7 @@
 
 ## The problem
 
-[On 500 machines](where-the-time-goes.md) the caches missed 78% of the bytes, and reading further ahead made pulls later. We came to the cause by arithmetic, while looking for why.
+[On 500 machines](where-the-time-went.md) the caches missed 78% of the bytes, and reading further ahead made pulls later. We came to the cause by arithmetic, while looking for why.
 
 Read-ahead waits in the cache, which protected unread chunks in a fifth of its room. That was 12 MB at a gateway and 3 MB at a front. A stream's window is 6 MiB, or 12 in a crowd, and a gateway had two or three streams.
 Past the fifth, the cache evicts the *oldest* unread chunks, which are the very next that a stream will send. The stream then waits for a cold read, and halves its window, which soon grows back.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[On 500 machines](where-the-time-goes.md), 275 workers migrated 167 GB in 73 s, where 12 s is the limit and 25 the target. They were idle two thirds of the time. One etcd group had collapsed, which [is another matter](lagging-members.md).
+[On 500 machines](where-the-time-went.md), 275 workers migrated 167 GB in 73 s, where 12 s is the limit and 25 the target. They were idle two thirds of the time. One etcd group had collapsed, which [is another matter](lagging-members.md).
 That estate has about 700 repositories, so two and a half for each worker, and its longest has ten versions of 200 MB. One worker needs 36 s for that alone. So this job is decided by how soon work starts, where it lands and how it is divided.
 
 Reading the code showed five causes.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[On 500 machines](where-the-time-goes.md), gateways sent 1.65 bytes for each one served, their caches missed 78% of the bytes, and cold reads were 31% of a pull's time.
+[On 500 machines](where-the-time-went.md), gateways sent 1.65 bytes for each one served, their caches missed 78% of the bytes, and cold reads were 31% of a pull's time.
 Every sending gateway has a disk server beside it, but [steering](steering-by-cache.md) knew only of caches. So a cold byte nearly always crossed the network twice.
 
 Steering also waited 8 ms for its answers, where the typical round trip was 8.5. The gateway that has the bytes is no quicker than another, so probably about half of the time it was not heard.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On [500 machines](where-the-time-goes.md) a typical push took 2.4 s: 37% at etcd, 23% at disk servers and 12% in "queue". It made 20 to 35 trips to etcd in a row, and hints were 26% of migration's commits.
+On [500 machines](where-the-time-went.md) a typical push took 2.4 s: 37% at etcd, 23% at disk servers and 12% in "queue". It made 20 to 35 trips to etcd in a row, and hints were 26% of migration's commits.
 The aim was to halve the trips and to gather the hints. **Both were missed.** The trips fell by a tenth to a fifth, and a migrated file's commits by 13%.
 
 [The simulation's list](pushes.md) knows nothing of tokens, of the gateway's routes or of a repository with no files yet. So [a throwaway](trials/trace-of-a-push.patch) logged each request's calls in

@@ -1,4 +1,4 @@
-# Where the time goes in the main job
+# Where the time went in release 0.4
 
 ## The questions, written before the runs
 
