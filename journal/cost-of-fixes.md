@@ -161,3 +161,23 @@ In the third run of f3817bfc, 14 pulls and 9 pushes timed out. We did not trace 
 
 Pulls show no cost. Pushes may be later on one node, but that is six late ones against two, of 117 each. Our filter cut off the figures for each busy core.
 The later fixes to copies and to S3's queue were not in that build. With 5 MB/s for each connection to S3, six uploads [take 37 s, against 13](bugs/distant_s3_gets_one_pack_at_a_time.md), in an unoptimised build.
+
+## The speed work after 0.4, on one machine
+
+`673b733c` and `1d201873` took turns, three times each, with seed 9107 and the latter's laboratory. They were release builds, on 32 AMD EPYC cores that ran nothing else. No transfer failed. Shares are those of the worse protocol.
+
+| | 673b733c | 1d201873 |
+|---|---|---|
+| `--unscaled --gbps 24`: pulls on time, % | 99.6, 99.6, 99.6 | 99.4, 99.1, 99.4 |
+| Pushes on time, % | 97.6, 97.6, 100 | **92.7**, 95.1, **92.7** |
+| A typical Xet push, ms | 179, 173, 134 | 124, 125, 123 |
+| Gb/s for each busy core | 3.16, 3.32, 3.54 | 3.34, 3.38, 3.43 |
+| `--cluster --objects disks --gbps 20`: pulls on time, % | 99.2, **97.3, 98.8** | **98.6, 97.1, 97.0** |
+| Pushes on time, % | **90.9, 87.9, 90.9** | **93.9, 78.8, 81.8** |
+| The slowest push, s | 2.0, 2.3, 1.9 | 2.9, 3.5, 3.5 |
+| etcd's cores | 4.2, 4.2, 4.0 | 3.5, 3.4, 3.5 |
+| Gb/s for each busy core | 1.40, 1.32, 1.44 | 1.54, 1.47, 1.46 |
+| Seconds that the host stole from those runs | 14, 35, 3 | 5, 29, 17 |
+
+**One machine gains no punctuality, and loses a little.** It has no round trips or tunnels to save, and [its one disk is the limit](transfers-given-up.md). etcd takes a sixth less.
+On one node, two or three Xet pushes of 41 are late where at most one was, as after the first fixes. On own disks, the slowest push takes half as long again in every pair. We have traced neither.

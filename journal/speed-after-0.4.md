@@ -11,7 +11,8 @@
 | Scripts against the first fixes | Four losses and three regressions. All hold now but `renames_use_up_the_history_allowance`. |
 | Earlier leads, tried at last | Two more losses and a leak of private names, all fixed. |
 | An attack on the faster paths, under load and faults | No loss, wrong answer or gained right. Four lock-outs and delays, all fixed. One of its leads then [removed the door for congested groups](congested-groups.md#why-the-door-was-removed). |
-| The rolling upgrade from `673b733c` | It passed, on `87d3a2dd` or just before. |
+| The rolling upgrade from `673b733c` | It passed, in the middle of the work and on the last code. |
+| All older scripts but those of limits, on the last code | 383 of 389 hold, one of them only once its harness had not drawn one port twice. Three are known issues, two need llama.cpp or Ollama, and `held_overtaken_leftovers` holds in its adapted form. |
 
 The attack ran on `b18346f5` and `87d3a2dd`. So nobody has attacked its own finds' fixes, the later fixes of losses, or background writes that give way. Its scripts were run again on the last code, and hold.
 
@@ -32,7 +33,9 @@ Nobody else has read the new test of git-lfs after a squash, or the successors o
 - A token that the hub silently narrows to most of an organisation now keeps what was made in Tessera. That is the price of not locking out a member who has lost one repository.
 - That a name has not changed hands, on a hub without ids, now rests on one remembered repository. That rule has tests and no model.
 - `measure legacy-load` missed its target after the cut-in with both builds, on a loaded machine. It needs a quiet run.
-- One test of `migration::readings`, with hf_xet 1.1.3 and a damaged first reading, failed once with a 422 at a load over 100. We did not trace it.
+- `hf_xet_keeps_nothing_of_the_fetches_that_a_failed_check_breaks_off` failed once with a 422, at a load over 100. A failed check is remembered for four times as long as it took, and hf_xet's retry is held for only 30 s.
+  So a first reading of over 7.5 s is probably enough, and holding it for 20 s made the test fail in that way. The whole test usually takes 9 s. We changed neither the test nor the product.
+- [One machine is slightly less punctual than before](cost-of-fixes.md#the-speed-work-after-04-on-one-machine), above all for its slowest pushes.
 - No real client was timed at real sizes after these changes, apart from uploads to a slow S3.
 
 ## Leads that nobody has followed
