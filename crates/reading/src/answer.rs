@@ -21,6 +21,11 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// After so long, a check can tell how long it will take.
 const TRIAL: Duration = Duration::from_secs(5);
 
+/// The check of a longer file rests once no pull has waited for it for this long. Otherwise one
+/// request that hangs up would have the hub send 200 GB.
+pub(crate) const SHORT_CHECK_BYTES: u64 = 256 << 20;
+const DESERTED_SECONDS: u32 = 15;
+
 /// A range that is further ahead of the reading is no part of the same download.
 pub const REACH_BYTES: u64 = 2 << 30;
 /// An unchecked range waits no longer than this for any block.
@@ -51,7 +56,7 @@ impl Readings {
             Ask::Verdict => {
                 let readings = self.clone();
                 let verdict = async move {
-                    let _turn = readings.0.long_checks.acquire().await;
+                    let _turn = readings.turn_to_check(pull.size).await;
                     drive(&pull).await.map(|()| stream::empty())
                 };
                 verdict.try_flatten_stream().boxed()
@@ -59,7 +64,7 @@ impl Readings {
         }
     }
 
-    /// A check goes on if its clients leave, so that one which asks again does not begin it anew.
+    /// A check goes on for a while if its clients leave, so that one which asks again loses no time.
     fn begin_check(&self, reading: &Arc<Reading>, may_give_up: bool) {
         let mut state = reading.state();
         if let Check::Running { may_give_up: others_may } = &mut state.check {
@@ -69,11 +74,18 @@ impl Readings {
         state.check = Check::Running { may_give_up };
         let (readings, reading) = (self.clone(), reading.clone());
         tokio::spawn(async move {
-            let _turn = readings.0.checks.acquire().await;
+            let check = async {
+                let _turn = readings.turn_to_check(reading.size).await;
+                tokio::select! {
+                    biased;
+                    _ = drive(&reading) => {}
+                    () = give_up_if_slow(&reading) => readings.note_too_long(&reading),
+                }
+            };
             tokio::select! {
                 biased;
-                _ = drive(&reading) => {}
-                () = give_up_if_slow(&reading) => readings.note_too_long(&reading),
+                () = check => {}
+                () = rest_if_deserted(&reading) => {}
             }
         });
     }
@@ -120,6 +132,22 @@ async fn drive(reading: &Reading) -> Result<(), Stop> {
         state.verdict.clone()
     };
     reading.until(look).await.map(drop)
+}
+
+/// Returns once it has stopped a long check that nobody waits for. The next pull goes on with it.
+async fn rest_if_deserted(reading: &Reading) {
+    let mut seconds = 0;
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        let mut state = reading.state();
+        // No pull waits long for a file that has failed its hash, and only a check can clear it.
+        let is_wanted = state.pulls > 0 || state.failed_hash || reading.size <= SHORT_CHECK_BYTES;
+        seconds = if is_wanted { 0 } else { seconds + 1 };
+        if seconds == DESERTED_SECONDS {
+            (state.check, state.pulled_until) = (Check::Unwanted, state.window.end());
+            return;
+        }
+    }
 }
 
 /// Returns once it is clear that no client would wait for the verdict, unless some range must.

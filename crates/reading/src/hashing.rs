@@ -1,5 +1,7 @@
 //! SHA-256 over blocks, on threads that serve no requests.
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -27,6 +29,7 @@ pub(crate) fn read_alone(
     is_pulled: bool,
 ) -> BoxStream<'static, Result<HashedBlock>> {
     let (size, parts) = (file.size, Parts::new(file, from.bytes(), None));
+    parts.traffic.is_pulled.store(is_pulled, Ordering::Relaxed);
     let next = move |(mut parts, prefix): (Parts, Prefix)| async move {
         if prefix.bytes() == size {
             return Result::<_>::Ok(None);

@@ -22,6 +22,7 @@ mod parts;
 mod pump;
 mod reading;
 mod readings;
+mod spare;
 mod width;
 mod window;
 pub mod wire;

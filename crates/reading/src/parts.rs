@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::spare::{Traffic, with_spare};
 use crate::width::Width;
 use crate::{File, unknown};
 
@@ -66,8 +67,7 @@ pub(crate) struct Parts {
     width: Width,
     /// The length of the next part that no pull has asked for.
     lone_part_bytes: u64,
-    /// How much has arrived, in any order.
-    pub(crate) arrived: Arc<AtomicU64>,
+    pub(crate) traffic: Arc<Traffic>,
 }
 
 struct Part {
@@ -82,7 +82,7 @@ struct Part {
 #[tessera_runtime::boxed]
 impl Parts {
     pub(crate) fn new(file: File, from: u64, memory: Option<Budget>) -> Self {
-        let (under_way, arrived) = Default::default();
+        let (under_way, traffic) = Default::default();
         // Without memory, nobody can join.
         let lone_part_bytes = if memory.is_some() { SHORT_PART_BYTES } else { LONG_PART_BYTES };
         Self {
@@ -94,13 +94,14 @@ impl Parts {
             has_begun: false,
             width: Width::new(),
             lone_part_bytes,
-            arrived,
+            traffic,
         }
     }
 
     /// Takes over a download of the [`first_part`].
     pub(crate) fn begin_with(&mut self, body: Body) {
-        self.begin(first_part(self.file.size).end, body, self.charge(BATCH_BYTES), false);
+        let demand = Demand { pulled_until: 0, is_imported: true };
+        self.begin(first_part(self.file.size).end, body, self.charge(BATCH_BYTES), demand);
     }
 
     /// The next blocks, of which there must be some.
@@ -125,7 +126,8 @@ impl Parts {
 
     /// Takes note of how long a part took, from its request until its last block was passed on.
     fn adapt_to(&mut self, done: &Part) {
-        let (took, arrived) = (done.began.elapsed(), self.arrived.load(Ordering::Relaxed));
+        let (took, arrived) =
+            (done.began.elapsed(), self.traffic.arrived_bytes.load(Ordering::Relaxed));
         if done.is_pulled {
             return self.width.adapt(took, arrived, self.file.size - self.given);
         }
@@ -137,7 +139,8 @@ impl Parts {
         }
     }
 
-    fn ask_for_another(&mut self, Demand { pulled_until, is_imported }: Demand) -> bool {
+    fn ask_for_another(&mut self, demand: Demand) -> bool {
+        let Demand { pulled_until, is_imported } = demand;
         let (size, origin) = (self.file.size, self.file.origin.clone());
         let is_pulled = self.asked < pulled_until;
         let (length, kept) = match (origin.serves_ranges(), is_pulled) {
@@ -163,7 +166,7 @@ impl Parts {
             return false;
         }
         let end = size.min(self.asked.saturating_add(length));
-        self.begin(end, origin.download(self.asked..end, is_imported), memory, is_pulled);
+        self.begin(end, origin.download(self.asked..end, is_imported), memory, demand);
         true
     }
 
@@ -173,12 +176,17 @@ impl Parts {
         charge.try_grow(bytes).then_some((charge, bytes.div_ceil(BLOCK_BYTES) as usize))
     }
 
-    fn begin(&mut self, end: u64, body: Body, memory: Option<(Charge, usize)>, is_pulled: bool) {
+    fn begin(&mut self, end: u64, mut body: Body, memory: Option<(Charge, usize)>, demand: Demand) {
+        let (origin, is_pulled) = (self.file.origin.clone(), self.asked < demand.pulled_until);
+        if origin.serves_ranges() {
+            let open = move |rest| origin.download(rest, demand.is_imported);
+            body = with_spare((body, self.asked..end), self.traffic.clone(), open);
+        }
         let (memory, blocks) = memory.unzip();
         let (sender, blocks) = mpsc::channel(blocks.unwrap_or(0).max(FREE_BLOCKS));
-        let (left, arrived) = (end - self.asked, self.arrived.clone());
+        let (left, traffic) = (end - self.asked, self.traffic.clone());
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
-            if let Err(error) = gather(body, left, &arrived, &sender).await {
+            if let Err(error) = gather(body, left, &traffic.arrived_bytes, &sender).await {
                 sender.send(Err(error)).await.ok();
             }
         }));

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tessera_chunking::{HashedBlock, Prefix};
 use tessera_runtime::fault;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -63,8 +64,7 @@ impl Pump {
                 Ok(batch) => batch,
                 Err(error) => return (Vec::new(), Err(Stop::Failed(error))),
             };
-            let is_pulled = prefix.bytes() < demand.pulled_until;
-            let blocks = hash(prefix, batch, is_pulled).await;
+            let blocks = self.hash(prefix, batch).await;
             blocks.iter().for_each(|block| marks.note(block.after(), size));
             prefix = blocks.last().expect("a batch is not empty").after().clone();
             if prefix.bytes() == size {
@@ -81,9 +81,24 @@ impl Pump {
         }
     }
 
+    /// On a busy node, work that gives way can wait for seconds. So a pull that comes meanwhile has it done again.
+    async fn hash(&self, prefix: Prefix, batch: Vec<Vec<Bytes>>) -> Vec<HashedBlock> {
+        let until_pulled = async {
+            while self.reading.state().pulled_until <= prefix.bytes() {
+                self.reading.wanted.notified().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = until_pulled => {}
+            blocks = async { hash(prefix.clone(), batch.clone(), false).await } => return blocks,
+        }
+        hash(prefix, batch, true).await
+    }
+
     /// Returns once anyone wants more of the file. `None` if nobody will.
     async fn until_wanted(&self) -> Option<Demand> {
-        let began = Instant::now();
+        let mut began = Instant::now();
         while began.elapsed() < ABANDONED_AFTER {
             {
                 let mut state = self.reading.state();
@@ -94,6 +109,10 @@ impl Pump {
                 }
                 if state.pulls == 0 && state.imported.is_none() && !state.is_checked {
                     return None;
+                }
+                // That is waiting for its turn.
+                if matches!(state.check, Check::Running { .. }) {
+                    began = Instant::now();
                 }
             }
             timeout(TIDYING, self.reading.wanted.notified()).await.ok();

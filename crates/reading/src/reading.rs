@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::Stop;
 use crate::hash_checkpoints::HashCheckpoints;
+use crate::spare::Traffic;
 use crate::window::Window;
 
 pub(crate) struct Reading {
@@ -21,7 +22,7 @@ pub(crate) struct Reading {
     /// Wakes the pump.
     pub(crate) wanted: Notify,
     pub(crate) size: u64,
-    arrived: Arc<AtomicU64>,
+    traffic: Arc<Traffic>,
 }
 
 pub(crate) struct State {
@@ -52,7 +53,7 @@ pub(crate) struct State {
     pub(crate) held_up: Duration,
 }
 
-/// The state of the task that takes a reading to its end for ranges, whether or not their clients stay.
+/// The state of the task that takes a reading to its end for ranges.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Check {
     Unwanted,
@@ -61,7 +62,7 @@ pub(crate) enum Check {
 }
 
 impl Reading {
-    pub(crate) fn new(size: u64, window: Window, arrived: Arc<AtomicU64>) -> Self {
+    pub(crate) fn new(size: u64, window: Window, traffic: Arc<Traffic>) -> Self {
         let state = Mutex::new(State {
             window,
             verdict: None,
@@ -78,7 +79,7 @@ impl Reading {
             is_a_workers: false,
             held_up: Duration::ZERO,
         });
-        Self { state, changed: Notify::new(), wanted: Notify::new(), size, arrived }
+        Self { state, changed: Notify::new(), wanted: Notify::new(), size, traffic }
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
@@ -87,7 +88,7 @@ impl Reading {
 
     /// How much has come from the legacy hub, hashed or not.
     pub(crate) fn arrived_bytes(&self) -> u64 {
-        self.arrived.load(Ordering::Relaxed)
+        self.traffic.arrived_bytes.load(Ordering::Relaxed)
     }
 
     /// Makes a change that followers may be waiting for.
@@ -141,6 +142,7 @@ pub(crate) struct Pull(Arc<Reading>);
 impl Pull {
     pub(crate) fn of(reading: &Arc<Reading>) -> Self {
         reading.state().pulls += 1;
+        reading.traffic.is_pulled.store(true, Ordering::Relaxed);
         Self(reading.clone())
     }
 }

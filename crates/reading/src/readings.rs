@@ -16,10 +16,10 @@ use tessera_chunking::{HashedBlock, Prefix};
 use tessera_legacy::{self as legacy, Body};
 use tessera_runtime::Budget;
 use tessera_store::FileId;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio::time::Instant;
 
-use crate::answer::REACH_BYTES;
+use crate::answer::{REACH_BYTES, SHORT_CHECK_BYTES};
 use crate::hash_checkpoints::HashCheckpoints;
 use crate::hashing::read_alone;
 use crate::importer::paced;
@@ -33,9 +33,8 @@ use crate::{Answer, Ask, File, Importer, Pace, Passage, Stop};
 const MEMORY_BYTES: u64 = 640 << 20;
 /// With this many readings under way, a pull of a whole file reads alone.
 const SHARED_AT_ONCE: usize = 128;
-/// Of the readings that ranges wait for in silence, and of those that a last part waits for.
-const CHECKS_AT_ONCE: usize = 64;
-const LONG_CHECKS_AT_ONCE: usize = 16;
+/// How many files of up to each size are checked at once. So none waits for a turn behind far longer ones.
+const CHECKS_AT_ONCE: [(u64, usize); 3] = [(SHORT_CHECK_BYTES, 64), (8 << 30, 32), (u64::MAX, 16)];
 
 const FINDINGS_BYTES: u64 = 256 << 20;
 /// A sound file of this size is kept whole, until it has a root.
@@ -43,6 +42,8 @@ const SMALL_FILE_BYTES: u64 = 10 << 20;
 const SLOWNESS_MEMORY: Duration = Duration::from_secs(600);
 /// A failure is remembered for this many times as long as it took, so as to spare the hub.
 const FAILURE_MEMORY: u32 = 4;
+/// But a file that has been mended must be read again while a gateway still holds hf_xet's retry, which is for 30 s.
+const LONGEST_FAILURE_MEMORY: Duration = Duration::from_secs(15);
 /// Longer than a gateway remembers that a file has no root.
 const STORED_MEMORY: Duration = Duration::from_secs(2);
 
@@ -51,13 +52,12 @@ type Key = (FileId, u64);
 
 /// One node's readings. Clones share them.
 #[derive(Clone)]
-pub struct Readings(pub(crate) Arc<Shared>);
+pub struct Readings(Arc<Shared>);
 
-pub(crate) struct Shared {
+struct Shared {
     known: Mutex<Known>,
     memory: Budget,
-    pub(crate) checks: Semaphore,
-    pub(crate) long_checks: Semaphore,
+    checks: [Semaphore; CHECKS_AT_ONCE.len()],
 }
 
 struct Known {
@@ -94,8 +94,7 @@ impl Default for Readings {
         Self(Arc::new(Shared {
             known: Known { readings: BTreeMap::new(), findings, imports: BTreeMap::new() }.into(),
             memory: Budget::new(MEMORY_BYTES),
-            checks: Semaphore::new(CHECKS_AT_ONCE),
-            long_checks: Semaphore::new(LONG_CHECKS_AT_ONCE),
+            checks: CHECKS_AT_ONCE.map(|(_, count)| Semaphore::new(count)),
         }))
     }
 }
@@ -217,7 +216,7 @@ impl Readings {
         let mut parts = Parts::new(file.clone(), 0, Some(self.0.memory.clone()));
         first_part.into_iter().for_each(|body| parts.begin_with(body));
         let window = Window::new(self.0.memory.open(file.holder));
-        let reading = Arc::new(Reading::new(file.size, window, parts.arrived.clone()));
+        let reading = Arc::new(Reading::new(file.size, window, parts.traffic.clone()));
         known.readings.insert(key(file), reading.clone());
         (reading.clone(), Box::pin(self.clone().run(reading, file.clone(), parts)))
     }
@@ -239,7 +238,8 @@ impl Readings {
                     }
                     Ok(marks) => Some(Finding::Sound(marks.clone())),
                     Err(Stop::Damaged) => {
-                        Some(Finding::stop(Stop::Damaged, began.elapsed() * FAILURE_MEMORY))
+                        let memory = LONGEST_FAILURE_MEMORY.min(began.elapsed() * FAILURE_MEMORY);
+                        Some(Finding::stop(Stop::Damaged, memory))
                     }
                     Err(_) => None,
                 };
@@ -253,6 +253,11 @@ impl Readings {
         if readings.get(&key).is_some_and(|it| Arc::ptr_eq(it, &reading)) {
             readings.remove(&key);
         }
+    }
+
+    pub(crate) async fn turn_to_check(&self, file_bytes: u64) -> SemaphorePermit<'_> {
+        let class = CHECKS_AT_ONCE.partition_point(|(largest, _)| *largest < file_bytes);
+        self.0.checks[class].acquire().await.expect("it is never closed")
     }
 
     pub(crate) fn note_stored(&self, file: &File) {

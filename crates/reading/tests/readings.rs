@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::pending;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tessera_chunking::{Prefix, Sha256Hasher};
 use tessera_legacy::{Body, Result};
 use tessera_reading::{
@@ -15,7 +17,7 @@ use tessera_reading::{
 };
 use tessera_runtime::Holder;
 use tessera_store::{FileId, RepositoryId};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const MIB: u64 = 1 << 20;
 static CONTENT: [u8; MIB as usize] = [7; MIB as usize];
@@ -25,6 +27,8 @@ struct Hub {
     /// For a MiB on one connection.
     pause: Duration,
     ignores_ranges: bool,
+    /// The first connection that is asked for this byte takes so long for each KiB.
+    bad_connection: Mutex<Option<(u64, Duration)>>,
     is_rotten: AtomicBool,
     is_marked: AtomicBool,
     sent: AtomicU64,
@@ -54,10 +58,12 @@ impl Origin for Link {
     fn download(&self, range: Range<u64>, _: bool) -> Body {
         let (hub, end) = (self.0.clone(), range.end);
         hub.sent.fetch_add(if hub.ignores_ranges { range.start } else { 0 }, Relaxed);
+        let bad = hub.bad_connection.lock().take_if(|(offset, _)| range.contains(offset));
+        let (step, pause) = bad.map_or((MIB, hub.pause), |(_, pause)| (1024, pause));
         let piece = move |start: u64| {
-            let (hub, bytes) = (hub.clone(), MIB.min(end - start));
+            let (hub, bytes) = (hub.clone(), step.min(end - start));
             async move {
-                sleep(hub.pause).await;
+                sleep(pause).await;
                 hub.sent.fetch_add(bytes, Relaxed);
                 if start == 0 && hub.is_rotten.load(Relaxed) {
                     return Ok(vec![8; bytes as usize].into());
@@ -66,7 +72,7 @@ impl Origin for Link {
                 Ok(Bytes::from_owner(Piece(hub, bytes as usize)))
             }
         };
-        stream::iter(range.step_by(MIB as usize)).then(piece).boxed()
+        stream::iter(range.step_by(step as usize)).then(piece).boxed()
     }
 
     fn serves_ranges(&self) -> bool {
@@ -269,4 +275,69 @@ async fn another_node_is_lost_if_its_frames_are_damaged_or_cease_but_not_while_i
     assert!(matches!(receive(frames().map(flip).boxed()).await, (0, 0, Some(Stop::Lost))));
     let silent = frames().take(1).chain(stream::pending()).boxed();
     assert!(matches!(receive(silent).await, (0, 0, Some(Stop::Lost))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_stalled_or_slow_connection_does_not_hold_up_the_pulls_of_its_file() {
+    for offset in [0, 20 * MIB, 39 * MIB] {
+        for pause in [Duration::from_secs(30), Duration::from_millis(20)] {
+            let bad_connection = Some((offset, pause)).into();
+            let (hub, file) = file_on(Hub { bad_connection, ..hub(100) }, 40);
+            let (readings, began) = (Readings::default(), Instant::now());
+            let ask = |ask| take(readings.answer(&file, &ask, false).0);
+            let range = Ask::Checked { range: 0..MIB, may_give_up: false };
+            let taken = tokio::join!(ask(Ask::Whole), ask(range));
+            assert!(matches!(taken, ((all, 0, None), (MIB, 0, None)) if all == file.size));
+            assert!(began.elapsed() < Duration::from_secs(3), "{offset}: {:?}", began.elapsed());
+            assert!(hub.sent.load(Relaxed) < file.size + MIB);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_pull_does_not_wait_for_hashing_that_gives_way_on_a_busy_node() {
+    let ((hub, file), readings) = (file_on(hub(100), 8), Readings::default());
+    let busy = Arc::new(tokio::sync::RwLock::new(()));
+    let _until_the_end = busy.write().await;
+    for _ in 0..tessera_runtime::background_threads() {
+        let busy = busy.clone();
+        tokio::spawn(tessera_runtime::background(move || drop(busy.blocking_read())));
+    }
+    let importer = readings.reserve(file.id).ok().unwrap().attach(&file, None);
+    let pull = async {
+        while hub.sent.load(Relaxed) < 4 * MIB {
+            sleep(Duration::from_millis(10)).await;
+        }
+        timeout(Duration::from_secs(30), take(readings.answer(&file, &Ask::Whole, false).0)).await
+    };
+    let taken = tokio::select! {
+        taken = pull => taken,
+        _ = import(Some(importer), &file, Duration::ZERO).then(|()| pending::<()>()) => unreachable!(),
+    };
+    assert!(matches!(taken, Ok((bytes, 0, None)) if bytes == file.size), "{taken:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mended_file_is_served_soon_however_long_its_failed_check_took() {
+    let ((hub, file), readings) = (file_on(hub(1), 40), Readings::default());
+    let ask = Ask::Checked { range: 0..MIB, may_give_up: false };
+    hub.is_rotten.store(true, Relaxed);
+    assert!(matches!(take(readings.answer(&file, &ask, false).0).await.2, Some(Stop::Damaged)));
+    hub.is_rotten.store(false, Relaxed);
+    let file = File { failed_hash: true, ..file };
+    sleep(Duration::from_secs(16)).await;
+    assert!(matches!(take(readings.answer(&file, &ask, false).0).await, (MIB, 0, None)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_check_rests_while_nobody_waits_for_it_and_goes_on_where_it_was() {
+    let slow = Hub { pause: Duration::from_secs(3), ..Hub::default() };
+    let ((hub, file), readings) = (file_on(slow, 300), Readings::default());
+    let ask = Ask::Checked { range: 299 * MIB..300 * MIB, may_give_up: false };
+    let pull = || take(readings.answer(&file, &ask, false).0);
+    assert!(timeout(Duration::from_secs(10), pull()).await.is_err());
+    sleep(Duration::from_secs(90)).await;
+    assert!(hub.sent.load(Relaxed) < 64 * MIB, "{:?}", hub.sent);
+    assert!(matches!(pull().await, (MIB, 0, None)));
+    assert!(hub.sent.load(Relaxed) < file.size + 16 * MIB, "{:?}", hub.sent);
 }
