@@ -102,7 +102,7 @@ proctype whole() {
 failed: skip
 }
 
-/* A checked range, which is the first block. Not even a pull that fails may be sent a wrong byte. */
+/* A checked range, which is the first block. It gives no wrong byte, even if it fails. */
 proctype range() {
   byte r; bool block;
 again:
@@ -146,8 +146,23 @@ proctype early_range() {
 failed: skip
 }
 
+/* A range whose start was fetched on the side, and dripped while it waited (forward/drip.rs). */
+proctype dripped_range() {
+  byte r = owner; bool sent, block;
+  fetch(sent);
+  if
+  :: atomic { !R.dead && R.verdict == DAMAGED -> assert(marked); goto failed }
+  :: atomic { root || !R.dead && R.verdict == SOUND -> block = (root -> false : R.wrong[0]) }
+  fi;
+#ifndef BUG_DRIP_NOT_COMPARED
+  if :: block != sent -> goto failed :: else fi;
+#endif
+  assert(!sent);
+failed: skip
+}
+
 init {
   atomic {
     run pump(0); run pump(1); run fate(); run import(0); run import(1);
-    if :: run whole(); run range() :: run early_range() fi }
+    if :: run whole(); run range() :: run early_range() :: run dripped_range() fi }
 }

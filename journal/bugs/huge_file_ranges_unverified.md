@@ -1,4 +1,4 @@
-# Some ranges of a huge file on the legacy hub are not verified (open)
+# Ranges of a huge file on the legacy hub were not verified
 
 **How it showed.** A file of over 256 MiB had rotted on the legacy hub, and had not been copied yet. A range of under 8 MiB was relayed with
 the wrong bytes. So was every range if the hub could not send the file in a minute, and then hf_xet and hf_transfer reported success.
@@ -7,40 +7,33 @@ the wrong bytes. So was every range if the hub could not send the file in a minu
 
 **Cause.** The hub has only the whole file's hash, and clients do not wait in silence for [a longer check](library_whole_download_unverified.md).
 
-**Fix.** For downloads of the whole file (`hub/src/forwarded/last_part.rs`). A client succeeds only once it has every part, and waits for as long as
-bytes keep coming. So a gateway that has been asked for eight long parts of a file sends the end of the last long one at a byte every two seconds, while it
-reads the file whole. The rest follows only if the hash is right.
+**The first fix** covered downloads of the whole file (`hub-takeover/src/forward/last_part.rs`). Once the gateways have been asked for eight long parts, and clients have taken a sixteenth of
+what the file has beyond 4 GiB, the last 32 MiB are sent at a byte every two seconds while the file is read whole. That is a guess, and did nothing for single ranges. It now applies only above `--legacy-check-size`, which has no default.
 
-At first the whole of that range waited, and eight requests were enough, even if nobody read their answers. So the ninth reader who asked for all the rest of a file and
-wanted a little stood still, and anyone could have the hub send 200 GB. Now only the last 32 MiB wait, and only if clients have taken a sixteenth of
-what the file has beyond 4 GiB.
-
-Each gateway also counted alone, so behind a load balancer with over 16 of them, none took enough to hold the last part. They now add their parts up in the metadata
-(`hub/src/forwarded/commit_counter.rs`), and count alone only while that is full.
-
-**What remains, and why.** A reader of single ranges is done as soon as it has them. SHA-256 says nothing of any byte until all have been read, and the hub
-has no other hash. So such a range is either sent unverified or sent after the whole file has been read, which makes the footer of a 200 GB file take half an hour at
-100 MB/s. Nothing lies between. For the same reason a gateway must guess which ranges are a download, and lets the last part through if too little has been served, as when a client fetches the end first.
-The reading shows that the hub's copy was sound then, and not that each part came unharmed. All this ends for a file once migration has copied it, or once any whole reading has failed.
-
-**The whole fix was tried, and refuses sound files.** `--legacy-check-size 1TB` makes every range wait for its file's check. `HfFileSystem` read the last 64 KiB of a sound file of 300 MiB, once with each release, through f4b1c68b on a busy machine:
+**What failed.** To make every range wait in silence, or to refuse it retryably. `HfFileSystem` read the last 64 KiB of a sound file of 300 MiB, through f4b1c68b:
 
 | The hub's rate | Read from | Releases | Outcome |
 |---|---|---|---|
 | 3 MB/s | the hub itself | 0.36, 2.9 | 0.02 to 0.03 s |
-| 3 MB/s | a gateway with the default | 0.36, 2.9 | 0.03 to 0.07 s |
 | 3 MB/s | a gateway that checks every file | 0.36, 2.9 | 111 s, and then 0.1 s |
 | 0.7 MB/s | the same | 0.36, 1.8, 2.9 | All three fail after 113 s |
 
-So at 100 MB/s, a first range of any file over about 11 GB would fail, where the hub alone serves it at once. The wrong bytes are the ones that the hub alone gives too. So the default stays,
-and an operator who prefers that refusal can raise the setting.
+**Fix.** Every range waits for its file's check, but not in silence (`forward/drip.rs`). Its next bytes are fetched on the side, and sent one every three seconds, or every seven if few are left. The last byte is never sent so.
+When the checked bytes come, they must begin with those. Otherwise the reply breaks off, and the file is marked so that nobody resumes it. `models/reading.pml` has the rule.
 
-**Test.** `a_download_in_parts_does_not_end_until_a_slow_hub_has_sent_a_sound_file` and
-`a_reader_that_asks_for_all_the_rest_and_takes_a_little_does_not_wait_for_the_whole_file` in `lab/scenarios/tests/migration/ranges.rs` pass,
-and so does `nor_does_it_end_if_its_last_part_comes_through_another_gateway`.
-`no_short_range_of_a_huge_file_is_wrong` is expected to fail.
+Three changes keep that affordable. A check of over 256 MiB rests once nobody has waited for 15 s, so a request that hangs up does not cost 200 GB. Checks take turns in three classes of size, so a short file never waits behind a long one. And a reading that waits for its turn is not abandoned.
 
-**Cost.** The first such download through each gateway takes longer, by the time that the hub needs to send the file on one connection, and the hub sends it once
-more. A proxy that buffers bodies or limits a request's time breaks that download. Someone who reads only the last 16 MiB, in a long range, waits too if
-others have read that much there. A gateway reads 16 files at a time, and other downloads wait their turn. Each long part of such a file costs a read of metadata or more, and a write until the count is
-reached. A sixteenth of a file now lets a client that keeps waiting have it read by every gateway, and not by one. Not measured.
+With a hub that sends 1.5 MB/s in all, the check of that file takes 210 s. `HfFileSystem` of 0.23, 0.36, 1.8 and 2.10 then read its last 64 KiB with no retry, and its last 8 bytes after some. So did `curl -r 0-7`, and hf_xet 1.1 and 1.2 downloaded it.
+
+**Test.** `no_short_range_of_a_huge_file_is_wrong`, which was expected to fail, and `a_range_keeps_its_client_waiting_during_a_check_and_ends_only_if_it_was_sent_right` in `lab/scenarios/tests/migration/ranges.rs`. The tests in `drip.rs` take hours of virtual time.
+`a_long_check_rests_while_nobody_waits_for_it_and_goes_on_where_it_was` is in `crates/reading/tests/`. The four tests of the first fix now set `--legacy-check-size=256MiB`, and are otherwise unchanged.
+
+**Cost.** It is large, and nothing lies between: SHA-256 says nothing of any byte until all have been read.
+
+- The first range of an uncopied file takes as long as the hub needs to send all of it. That is over half an hour for 200 GB at 100 MB/s.
+- A download in parts takes that time and then its own, so up to twice as long.
+- A range of n bytes keeps its client for only about 7n seconds, and then that client's own patience. One that limits a request's total time fails, and so does any behind a proxy that buffers replies. Each new try takes the check further.
+- Before `migrate start`, each gateway reads the file for itself. Whoever holds a connection open can have the hub send a whole file.
+- The benchmark still sets the check size, so its figures leave this out. `--unscaled` has it.
+
+**What remains.** The start of a reply that has not ended is unchecked, as in a download of a whole file. A client that keeps those bytes, and resumes with a range that has an end after the file has been mended, is not stopped.

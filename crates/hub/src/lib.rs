@@ -113,7 +113,7 @@ pub struct Settings {
     pub upload_part_bytes: u64,
     /// How much one account may have copied to the legacy hub each day, besides what it earns by sending.
     pub daily_copy_bytes: u64,
-    /// An uncopied file of up to this size is checked against its hash before any range of it is sent.
+    /// An uncopied file of up to this size is checked against its hash before any range of it ends.
     pub always_checked_bytes: u64,
     /// A download of less than this is [prefetched](Hub::prefetch). Only a gateway that is sure to serve
     /// such downloads itself gains by that.
@@ -127,7 +127,7 @@ impl Default for Settings {
             public_cache_time: Duration::ZERO,
             upload_part_bytes: 64 << 20,
             daily_copy_bytes: 4 << 40,
-            always_checked_bytes: 256 << 20,
+            always_checked_bytes: u64::MAX,
             prefetched_bytes: 0,
         }
     }

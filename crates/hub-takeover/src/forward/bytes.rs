@@ -4,9 +4,9 @@
 //! and a download that began before the switch ends after it.
 //!
 //! Invariant (exact): a whole file is checked as it passes. A range has no hash of its own, so its
-//! file is checked before it ends, unless that would outlast the client (`pulls.rs`), and then a download of
-//! all its parts cannot end before that (`last_part.rs`). No unchecked range is sent of a file whose
-//! last reading failed its hash.
+//! file is checked before it ends (`pulls.rs`), however long that takes (`drip.rs`). An operator can spare
+//! longer files that wait, and then only a download of all their parts cannot end before it (`last_part.rs`).
+//! No unchecked byte of a range is sent of a file whose last reading failed its hash.
 
 use std::ops::Range;
 
@@ -25,6 +25,7 @@ use tessera_store::{FileId, RepositoryId};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Forwarding;
+use super::drip::without_silence;
 use super::relay::{Body, Origin};
 
 /// A range of a file of this size has no status until the file has been checked.
@@ -122,7 +123,13 @@ impl Forwarding {
         let body = match is_whole {
             _ if range.is_empty() => return Ok(stream::empty().boxed()),
             true => origin.whole(),
-            false => origin.part(self.last_parts.clone(), range, sending),
+            false if is_small || failed_hash || !origin.is_always_checked() => {
+                origin.part(self.last_parts.clone(), range, sending)
+            }
+            false => {
+                let checked = origin.clone().part(self.last_parts.clone(), range.clone(), sending);
+                without_silence(checked, range, origin)
+            }
         };
         let mut body = body.map_err(explain).fuse();
         // A failure to begin can still be given a status. But a large file's check is part of the

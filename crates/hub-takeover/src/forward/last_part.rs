@@ -1,6 +1,6 @@
 //! Keeps a download in parts from ending before its file has been read whole.
 //!
-//! Some files take too long to be [checked](super::pulls) first, and their parts are sent as
+//! If the operator has set a check size, a longer file may not be [checked](super::pulls) first, and its parts are sent as
 //! they come. But a client reports success only once it has them all. So one near the end is sent a
 //! byte at a time, which keeps the client waiting, until the file's hash has been seen to be right.
 

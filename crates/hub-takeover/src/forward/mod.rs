@@ -17,6 +17,7 @@ mod copy_budget;
 mod deadline;
 mod default_branch;
 mod detached_copy;
+mod drip;
 mod early_copy;
 mod find_reading;
 mod folders;

@@ -1,7 +1,7 @@
 //! Serves a pull from its file's shared reading of the legacy hub, and resumes it if that reading stops.
 //!
 //! The legacy hub has one hash for each file, but hf_xet and hf_transfer fetch whole files as ranges.
-//! So a range waits for the verdict on its file, unless that would outlast its client. Of a fetch
+//! So a range waits for the verdict on its file, unless the operator has set a check size. Of a fetch
 //! by Xet only the end waits, since its client uses nothing of a fetch that breaks off.
 //!
 //! Invariant (exact): a whole file never moves from one reading to another. It goes on from the state

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tessera_catalog::RepositoryName;
@@ -14,6 +15,7 @@ use tessera_runtime::Holder;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::FileId;
 
+use super::drip::Side;
 use crate::Migration;
 use crate::import::LegacyFile;
 
@@ -36,7 +38,7 @@ pub(super) struct Origin {
 
 #[tessera_runtime::boxed]
 impl Origin {
-    /// Whether the file is read whole before any range of it is sent, however slow the hub is.
+    /// Whether the file is read whole before any range of it ends, however slow the hub is.
     pub(super) fn is_always_checked(&self) -> bool {
         self.size <= self.hub.settings().always_checked_bytes
     }
@@ -91,6 +93,16 @@ impl Origin {
             Ok(piece.map(|piece| (piece, (origin, source, left))))
         };
         stream::try_unfold((self.clone(), source, range), next).boxed()
+    }
+}
+
+impl Side for Origin {
+    fn fetch(&self, range: Range<u64>) -> Body {
+        self.download(range, false)
+    }
+
+    fn note_spoiled(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async { self.migration.copier.note_spoiled(self.file).await.unwrap_or(()) })
     }
 }
 

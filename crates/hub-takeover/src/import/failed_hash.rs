@@ -26,6 +26,14 @@ impl FileCopier {
         Ok(self.metadata.commit(transaction).await.map(drop)?)
     }
 
+    /// Marks a file of which a client has been sent wrong bytes, although the hub's own may be sound.
+    pub(crate) async fn note_spoiled(&self, file: FileId) -> Result<()> {
+        let key = CorruptPartial::key(file);
+        let mut transaction = Transaction::new(key.partition());
+        transaction.put(&key, &CorruptPartial);
+        Ok(self.metadata.commit(transaction).await.map(drop)?)
+    }
+
     /// Drops the marks and claims of a repository that has switched or gone. One that is left does no harm.
     pub(crate) async fn forget_failed_hashes(&self, repository: RepositoryId) {
         self.metadata.delete_all(repository.key::<FailedHash>()).await.ok();

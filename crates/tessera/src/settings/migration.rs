@@ -67,11 +67,11 @@ pub(crate) struct Migration {
     )]
     #[arg(value_parser = parse_bytes)]
     pub(crate) legacy_copy_allowance: u64,
-    /// A file of up to this size that has not been copied yet is read whole, and checked against its
-    /// hash, before any range of it ends. A short range of a larger one is relayed unchecked
-    #[arg(long, env = "TESSERA_LEGACY_CHECK_SIZE", value_name = "SIZE", default_value = "256MiB")]
+    /// Relays ranges of larger files unchecked until they are copied, so damage on the legacy hub can
+    /// reach their readers. Without it, no range ends until its whole file has been checked
+    #[arg(long, env = "TESSERA_LEGACY_CHECK_SIZE", value_name = "SIZE")]
     #[arg(value_parser = parse_bytes)]
-    pub(crate) legacy_check_size: u64,
+    pub(crate) legacy_check_size: Option<u64>,
     /// More routes of the legacy hub that neither change a repository nor serve its files, such as
     /// /api/users/*/follow. From `migrate start`, a write that names no repository needs a listed route
     #[arg(long, env = "TESSERA_LEGACY_PASSED_ROUTES", value_name = "PATHS", value_delimiter = ',')]

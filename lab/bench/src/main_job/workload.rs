@@ -20,7 +20,7 @@ pub(crate) const MIGRATION_SHARE: f64 = 0.25;
 pub(crate) const CACHE_SHARE: f64 = 0.25;
 /// Real files are so many times larger than the estate's.
 const SCALE: u64 = 1000;
-/// The variable of `--legacy-check-size`, and its default.
+/// The variable of `--legacy-check-size`, and its value before scaling. By default a node checks files of any size.
 pub(crate) const CHECK_SETTING: &str = "TESSERA_LEGACY_CHECK_SIZE";
 const ALWAYS_CHECKED_BYTES: u64 = 256 << 20;
 /// As many as a store on etcd has by default.
@@ -72,7 +72,7 @@ pub(crate) struct Shape {
     #[arg(long)]
     #[serde(default)]
     pub(crate) own_client: bool,
-    /// Leaves the nodes' --legacy-check-size at 256 MiB, which is more than any file here, instead of
+    /// Sets the nodes' --legacy-check-size to 256 MiB, which is more than any file here, instead of
     /// shrinking it a thousandfold as the files are. A build without that setting is always unscaled.
     #[arg(long)]
     pub(crate) unscaled: bool,

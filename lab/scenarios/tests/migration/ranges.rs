@@ -14,8 +14,9 @@ use crate::world::{ADA, NOTE, Setup, WEIGHTS, World, counted, write_note};
 
 const ID: &str = "ada/model";
 const SIZE: usize = 20 * MIB + 17;
-/// A gateway checks so long a file only for someone who is downloading it.
 const HUGE_SIZE: usize = 257 * MIB;
+/// A gateway then checks a huge file only for someone who is downloading it.
+const SPARING: Setup = Setup { legacy: &[], nodes: &["--legacy-check-size=256MiB"], bug: None };
 const FLIPPED: usize = 5_000_000;
 
 struct LargeFile {
@@ -118,7 +119,7 @@ async fn a_start_with_damaged_bytes_is_not_resumed_once_the_file_is_healed() -> 
 
 #[tokio::test]
 async fn a_huge_file_is_checked_for_a_download_and_not_for_a_glance_at_its_footer() -> Result<()> {
-    let file = LargeFile::of(HUGE_SIZE).await?;
+    let file = LargeFile::on(World::with(SPARING).await?, HUGE_SIZE).await?;
     file.flip_a_bit()?;
     file.ensure_range(Protocol::WholeFile, HUGE_SIZE - 100, HUGE_SIZE).await?;
     assert_eq!(counted(&file.world.gateway, "relayed_bytes").await?, 100);
@@ -130,7 +131,7 @@ async fn a_huge_file_is_checked_for_a_download_and_not_for_a_glance_at_its_foote
 async fn a_download_in_parts_does_not_end_until_a_slow_hub_has_sent_a_sound_file() -> Result<()> {
     const PART: usize = 8 * MIB;
     let download = async |is_damaged: bool| {
-        let setup = Setup { legacy: &["--total-rate=4MB"], ..Setup::default() };
+        let setup = Setup { legacy: &["--total-rate=4MB"], ..SPARING };
         let file = LargeFile::on(World::with(setup).await?, HUGE_SIZE).await?;
         if is_damaged {
             file.flip_a_bit()?;
@@ -147,10 +148,10 @@ async fn a_download_in_parts_does_not_end_until_a_slow_hub_has_sent_a_sound_file
 #[tokio::test]
 async fn nor_does_it_end_if_its_last_part_comes_through_another_gateway() -> Result<()> {
     const PART: usize = 8 * MIB;
-    let setup = Setup { legacy: &["--total-rate=4MB"], ..Setup::default() };
+    let setup = Setup { legacy: &["--total-rate=4MB"], ..SPARING };
     let file = LargeFile::on(World::with(setup).await?, HUGE_SIZE).await?;
     let other = Node::options().legacy(&file.world.legacy.url).beside(&file.world.gateway);
-    let other = other.start().await?;
+    let other = other.args(SPARING.nodes).start().await?;
     file.flip_a_bit()?;
     let part = |start| file.ensure_range(Protocol::WholeFile, start, start + PART);
     try_join_all((1..8).map(|number| part(number * PART))).await?;
@@ -163,7 +164,7 @@ async fn nor_does_it_end_if_its_last_part_comes_through_another_gateway() -> Res
 #[tokio::test]
 async fn a_reader_that_asks_for_all_the_rest_and_takes_a_little_does_not_wait_for_the_whole_file()
 -> Result<()> {
-    let setup = Setup { legacy: &["--total-rate=3MB"], ..Setup::default() };
+    let setup = Setup { legacy: &["--total-rate=3MB"], ..SPARING };
     let file = LargeFile::on(World::with(setup).await?, HUGE_SIZE).await?;
     let url = format!("{}/{ID}/resolve/main/{WEIGHTS}", file.world.gateway.url);
     for start in (1..10).map(|number| number * MIB) {
@@ -179,13 +180,49 @@ async fn a_reader_that_asks_for_all_the_rest_and_takes_a_little_does_not_wait_fo
     Ok(())
 }
 
-/// A known issue, and expected to fail: `journal/bugs/huge_file_ranges_unverified.md`.
 #[tokio::test]
-#[should_panic = "was given damaged bytes"]
-async fn no_short_range_of_a_huge_file_is_wrong() {
-    let file = LargeFile::of(HUGE_SIZE).await.unwrap();
-    file.flip_a_bit().unwrap();
-    file.ensure_no_wrong_range(Protocol::WholeFile).await.unwrap();
+async fn no_short_range_of_a_huge_file_is_wrong() -> Result<()> {
+    let file = LargeFile::of(HUGE_SIZE).await?;
+    file.flip_a_bit()?;
+    file.ensure_no_wrong_range(Protocol::WholeFile).await
+}
+
+#[tokio::test]
+async fn a_range_keeps_its_client_waiting_during_a_check_and_ends_only_if_it_was_sent_right()
+-> Result<()> {
+    let read = async |is_damaged: bool, is_damaged_meanwhile: bool| {
+        let file = LargeFile::start().await?;
+        if is_damaged {
+            file.flip_a_bit()?;
+        }
+        let verdict = file.world.gateway.gates.close("reading-before-verdict")?;
+        let url = format!("{}/{ID}/resolve/main/{WEIGHTS}", file.world.gateway.url);
+        let get = |range: String| reqwest::Client::new().get(&url).header("Range", range).send();
+        let first = async { get("bytes=0-99".into()).await?.bytes().await };
+        let dripped = async {
+            verdict.reached().await?;
+            if is_damaged_meanwhile {
+                file.flip_a_bit()?;
+            }
+            let mut response = get(format!("bytes={FLIPPED}-{}", FLIPPED + 9999)).await?;
+            let start = response.chunk().await?.context("it ended early")?;
+            if is_damaged_meanwhile {
+                file.flip_a_bit()?;
+            }
+            verdict.open();
+            anyhow::Ok([start, response.bytes().await?].concat())
+        };
+        match tokio::join!(first, dripped).1 {
+            Ok(got) => ensure_same(&got, &file.bytes[FLIPPED..FLIPPED + 10_000])?,
+            Err(error) => {
+                ensure!(is_damaged || is_damaged_meanwhile, error);
+                let resumed = get(format!("bytes={}-", FLIPPED + 1)).await?.status();
+                ensure!(resumed == 412, "a resume after wrong bytes got {resumed}");
+            }
+        }
+        Ok(())
+    };
+    tokio::try_join!(read(false, false), read(true, false), read(false, true)).map(drop)
 }
 
 /// A second error would put hf_xet to sleep for hours.

@@ -26,7 +26,7 @@ pub(super) fn settings(settings: &Settings) -> tessera_hub::Settings {
         url_lifetime: settings.network.url_lifetime,
         public_cache_time: settings.network.public_cache_time,
         daily_copy_bytes: settings.migration.legacy_copy_allowance,
-        always_checked_bytes: settings.migration.legacy_check_size,
+        always_checked_bytes: settings.migration.legacy_check_size.unwrap_or(u64::MAX),
         prefetched_bytes: if settings.network.front { tessera_peers::FRONT_SHORT_BYTES } else { 0 },
     }
 }
