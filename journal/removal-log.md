@@ -19,13 +19,31 @@ An attempt without its confirmation is the one doubtful case, and goes to the op
 ## Order without clocks
 
 Entries name tombstones by their times, and nodes' clocks differ. So a tombstone is now dated after the root or tombstone that it replaces, and a root after its tombstone.
-A rename or an undelete still dates its copies of tombstones by its own clock. A node that is behind by more than a purge's age can thus hide the upload that undid it; the restore then purges that file, says so, and an undelete brings it back.
+A rename or an undelete [keeps the dates](bugs/restore_repeats_a_purge_that_was_undone.md) of the tombstones that it copies.
 
 ## What is not repeated
 
 - **A pruned file that a branch or tag has in the backup.** The restore forgets the commits that outdated it. To repeat that prune would leave `main` without its weights, to save space.
-- **S3 keys, branches and tags.** They are writes like any other, and their bytes stay readable in older commits anyway.
-- **A purge in a repository that the backup has as deleted,** and that was undeleted afterwards. A second undelete brings the file back.
+- **Branches and tags.** They are writes like any other, and their bytes stay readable in older commits anyway.
+- **S3 keys and buckets.** We weighed logging them again, and did not build it, since no log can tell these apart:
+  - A deletion by mistake. A bucket has no undelete, so a restore is its only way back, and repeating the deletion [was a bug](bugs/restore_deletes_a_bucket_once_a_collection_has_run.md).
+  - A rotation of checkpoints, or a move. The restore forgets the new object, so repeating the deletion leaves neither.
+  - A secret. A bucket is never public, and a purge by hash is repeated there.
+
+  Each deletion would also wait for a cell, and a busy lock file would write millions of entries.
+
+## Squashes
+
+The backup may lack the commit that deleted a secret as well as the squash, so a squash alone does not hide it.
+
+| If refs reach a dropped file again | Outcome |
+|---|---|
+| Squash, and no more | The secret is public at the head. |
+| Leave those files out of the new commit | Weights that were replaced since the backup are dropped files too, and their successors are forgotten. The model would look whole without them. |
+| Ask the operator | Every restore of a store with one such job would stop, and the operator cannot tell weights from secrets. |
+| Make the repository private, and name it | Chosen. Nothing is lost, and its owner publishes it with one call. |
+
+The entry lists what refs reached and not what was dropped, since it then also covers a tag or a branch that was deleted before the squash. A repository that the backup has as deleted or unswitched cannot be squashed, and is made private.
 
 ## The legacy hub
 

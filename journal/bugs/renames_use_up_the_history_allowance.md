@@ -1,14 +1,15 @@
-# Renames use up the allowance for history
+# Renames used up the allowance for history
 
-**Found by.** A test of the promises, with real processes.
+**Found by.** A test of our own fixes against the promises. Release 0.4 had no such limit.
 
-**How it showed.** Three renames of a repository at 60% of the allowance stopped every commit of its account, until the next collection.
+**How it showed.** Three renames of a repository at 60% of the allowance refused every commit of its account until the next collection, even with all its repositories deleted.
 
-**Cause.** A rename leaves its old incarnation's records until then, and those count as a deleted repository's.
+**Cause.** The copy that a rename leaves counted as a deleted repository, and whatever those take beyond their own allowance counts against commits.
 
-**Fix.** None. The manual now says that renames are charged, and what frees that.
+**Fix.** Those copies are counted apart, and refuse only further renames, once they and the history take three allowances. The refusal names the collection.
 
-**Test.** The script of this name, which is expected to fail.
+**Rejected.** To clear the old copy at once would pull it from under running downloads and backups.
 
-**Options, of which none was built.** An account has one number for its history, so whatever stops renames stops commits first. Not to count renamed copies would let one account fill the metadata by renames.
-A second number would end it, at the cost of a new record. So would a count of those copies at each rename, which reads the account's whole history.
+**Test.** `what_renames_leave_behind_stops_only_further_renames`.
+
+**Cost.** One more field in a quota's record.

@@ -12,7 +12,7 @@
 **The fix.** The id before the first rename sees the events of all the others. If its latest word on a file is a return, from a later epoch than a purge under another id, that purge is undone too. The same goes for an undelete of the repository.
 A restore also gives a tombstone to each purged file that its backup never had.
 
-**What stays.** Only renames link ids in this way. We did not follow undeletes too, because a purge in the later store would then have to find its way back to the heir, and nothing does that: the fix would have turned a removal too many into one too few.
+**What stays.** At first only renames linked ids in this way. [Undeletes now do too](restore_repeats_a_purge_that_was_undone.md), for files.
 A repository that the store in between imported anew has no link at all, since an upload's entry does not name the legacy hub's `_id`.
 
 **Tests:** `a_removal_that_was_undone_under_an_earlier_name_is_not_repeated` and `a_purge_is_not_repeated_after_an_upload_to_a_store_that_never_had_the_file`.

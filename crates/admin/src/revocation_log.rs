@@ -16,7 +16,7 @@ pub struct RevocationLog<'a>(pub &'a Objects<NoDeleting>);
 impl RevocationLog<'_> {
     /// Logs a token that has been revoked, in every cell that takes the entry. One must.
     pub async fn add(&self, token: &Token) -> Result<()> {
-        self.log().add(&token.hash.to_string(), &token.user).await.map_err(|cause| {
+        self.log().add_line(&token.hash.to_string(), &token.user).await.map_err(|cause| {
             let fix = format!(
                 "the token is revoked, but no cell has logged that ({cause}), so restoring an \
                  earlier backup would bring it back; revoke it again"

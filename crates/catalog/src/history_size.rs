@@ -11,14 +11,21 @@ use crate::paths::LastAdded;
 use crate::tree::Node;
 use crate::{Commit, DeletedHead, Pending, Ref, TagMessage, TagObject};
 
+/// What has become of one of an account's incarnations.
+#[derive(Clone, Copy)]
+enum State {
+    Named,
+    Renamed,
+    Unnamed,
+}
+
 /// The size of one account's records, among the tables that it has been given.
 pub(crate) struct Tally<'a> {
     metadata: &'a Metadata,
     partition: Partition,
     /// How the account's ids begin. Another's may begin so too.
     start: Vec<u8>,
-    /// Its incarnations, and whether each has a name.
-    ids: BTreeMap<RepositoryId, bool>,
+    ids: BTreeMap<RepositoryId, State>,
     size: HistorySize,
 }
 
@@ -27,11 +34,14 @@ impl Tally<'_> {
         let mut records = self.metadata.scan_all(Key::<R>::new(self.partition).with(&self.start));
         while let Some((key, record)) = records.try_next().await? {
             let id = RepositoryId::leading(key.suffix());
-            let Some(&is_named) = id.and_then(|id| self.ids.get(&id)) else { continue };
+            let Some(&state) = id.and_then(|id| self.ids.get(&id)) else { continue };
             let value = postcard::to_stdvec(&record.value).expect("records serialize");
-            let HistorySize { live_bytes, deleted_bytes, records } = &mut self.size;
-            *if is_named { live_bytes } else { deleted_bytes } +=
-                (R::TABLE.len() + key.suffix().len() + value.len()) as u64;
+            let HistorySize { live_bytes, renamed_bytes, deleted_bytes, records } = &mut self.size;
+            *match state {
+                State::Named => live_bytes,
+                State::Renamed => renamed_bytes,
+                State::Unnamed => deleted_bytes,
+            } += (R::TABLE.len() + key.suffix().len() + value.len()) as u64;
             *records = records.saturating_add(1);
         }
         Ok(())
@@ -57,11 +67,14 @@ pub(crate) async fn count(
     let pending = Vec::from_iter(ids.iter().map(RepositoryId::key::<Pending>));
     let (retired, pending) =
         futures::try_join!(metadata.get_many(&retired), metadata.get_many(&pending))?;
-    let are_named = retired
-        .into_iter()
-        .zip(pending)
-        .map(|(retired, pending)| retired.is_none_or(|it| it.value.is_fence) && pending.is_none());
-    let ids = ids.into_iter().zip(are_named).collect();
+    let states = retired.into_iter().zip(pending).map(|(retired, pending)| {
+        match retired.map(|it| it.value).filter(|it| !it.is_fence) {
+            None if pending.is_none() => State::Named,
+            Some(Retired { heir: Some(_), .. }) => State::Renamed,
+            _ => State::Unnamed,
+        }
+    });
+    let ids = ids.into_iter().zip(states).collect();
     let mut tally = Tally { metadata, partition, start, ids, size: HistorySize::default() };
     tally.add::<Incarnation>().await?;
     tally.add::<Commit>().await?;

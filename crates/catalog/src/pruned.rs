@@ -31,18 +31,37 @@ impl Catalog {
         }
     }
 
+    /// The large files that a clone of these trees needs, each with a path. An inline pointer counts as its file.
+    pub async fn large_files_in(
+        &self,
+        repository: RepositoryId,
+        trees: Vec<TreeId>,
+    ) -> Result<BTreeMap<Sha256, String>> {
+        let (mut large, mut short, mut seen) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
+        for tree in trees {
+            let mut bytes = 0;
+            let note = |path: &str, file: &File| {
+                if file.lfs || file.may_be_a_pointer() {
+                    bytes += path.len() + 2 * size_of::<Sha256>();
+                    if file.lfs { &mut large } else { &mut short }
+                        .insert(file.sha256, path.to_owned());
+                }
+            };
+            self.tree(repository, tree).visit_unseen(&mut seen, usize::MAX, note).await?;
+            charge(bytes).await;
+        }
+        let pointers = self.inline_pointers(repository, short.keys().copied().collect()).await?;
+        large.extend(pointers.into_iter().filter_map(|it| Some((it.1, short.remove(&it.0)?))));
+        Ok(large)
+    }
+
     /// Refuses a tree that has lost a file to a prune.
     pub(crate) async fn require_unpruned(
         &self,
         repository: RepositoryId,
         tree: TreeId,
     ) -> Result<()> {
-        let mut paths = BTreeMap::new();
-        let note = |path: &str, file: &File| {
-            paths.extend(file.lfs.then(|| (file.sha256, path.to_owned())));
-        };
-        self.tree(repository, tree).visit_unseen(&mut BTreeSet::new(), usize::MAX, note).await?;
-        charge(paths.values().map(|path| path.len() + 2 * size_of::<Sha256>()).sum()).await;
+        let paths = self.large_files_in(repository, vec![tree]).await?;
         let files = Vec::from_iter(paths.keys().copied());
         let kinds = self.store.purge_kinds(repository, &files).await?;
         match paths.into_iter().zip(kinds).find(|(_, kind)| *kind == Some(PurgeKind::Prune)) {

@@ -5,8 +5,11 @@
 //!
 //! The earlier commits stay, but are dropped (`dropped.rs`).
 
+use std::collections::BTreeSet;
+
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
 use tessera_metadata::{FormatLevel, Key, Record, Transaction};
 use tessera_runtime::Timestamp;
 use tessera_store::{CommitPriority, RepositoryId, Retired};
@@ -15,8 +18,8 @@ use crate::dropped::MayHaveDropped;
 use crate::git::{GitDraft, Receipt};
 use crate::outdated::DeletedHead;
 use crate::{
-    Arrival, Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, RefName, Repository, RepositoryRecord,
-    Result,
+    Arrival, Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, Reached, RefName, Repository,
+    RepositoryRecord, Result,
 };
 
 /// Marks a commit that has no parent, although its branch had earlier versions.
@@ -33,14 +36,14 @@ fn key(repository: RepositoryId, commit: CommitId) -> Key<Squashed> {
 
 #[tessera_runtime::boxed]
 impl Catalog {
-    /// Squashes a branch into a new commit. Safe to repeat with the same random id `new`.
+    /// Squashes a branch into a new commit, and returns that. Safe to repeat with the same random id `new`.
     pub async fn squash(
         &self,
         repository: &Repository,
         (branch, new): (&str, CommitId),
         text: &str,
         author: &str,
-    ) -> Result<()> {
+    ) -> Result<CommitId> {
         self.metadata.require_format(FormatLevel::FIVE).await?;
         let (id, name) = (repository.id, RefName::Branch(branch.to_owned()));
         let missing = || Error::RevisionNotFound(branch.to_owned());
@@ -51,7 +54,7 @@ impl Catalog {
             let keys = ((&ref_key, &claim_key, self.name_key(&repository.name)), &receipt);
             let (seen, claim, record) =
                 match self.metadata.get_together((keys, id.key::<Retired>())).await? {
-                    ((_, Some(_landed)), _) => return Ok(()),
+                    ((_, Some(landed)), _) => return Ok(landed.value.0.commit),
                     (((seen, claim, Some(record)), _), None) if record.value.id == id => {
                         (seen, claim, Repository::read(&repository.name, record))
                     }
@@ -96,10 +99,28 @@ impl Catalog {
             transaction.put(&receipt, &Receipt(head));
             name.put(&mut transaction, id, Some(head));
             if self.metadata.commit(transaction).await?.is_committed() {
-                return Ok(());
+                return Ok(made);
             }
         }
         Err(Error::Contended)
+    }
+
+    /// Repeats a squash that a restore has forgotten, as far as the branch has any history. Safe to repeat.
+    pub async fn squash_again(&self, seen: &Repository, branch: &str, author: &str) -> Result<()> {
+        let head = self.metadata.get(&RefName::Branch(branch.to_owned()).key(seen.id)).await?;
+        if head.and_then(|it| it.value.0).is_some_and(|it| it.height > 0) {
+            let new = (branch, CommitId::random());
+            return self.squash(seen, new, "Squash again after a restore", author).await.map(drop);
+        }
+        let now = self.find(seen.id).await?.ok_or_else(|| seen.not_found())?;
+        let outcome = self.metadata.commit(self.marking_squashed(&now)).await?;
+        outcome.is_committed().then_some(()).ok_or(Error::Contended)
+    }
+
+    /// The files that a repository's refs reach, and so those that a squash leaves to readers.
+    pub async fn reached_files(&self, repository: RepositoryId) -> Result<BTreeSet<Sha256>> {
+        let refs = self.refs(repository).await?;
+        Ok(self.reach(repository, &refs, Reached::default()).await?.0.files)
     }
 
     fn marking_squashed(&self, seen: &Repository) -> Transaction {

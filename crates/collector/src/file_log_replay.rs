@@ -11,7 +11,7 @@
 //! A file's undelete is logged as an upload is. A repository's makes another incarnation, its heir, and a
 //! file then counts as removed only if the heir has lost it too. What happens after a rename counts under the
 //! earlier names as well, since the records may have any of them. A store that was restored from an older
-//! backup goes on under an earlier name, so what it undoes there is undone under the later ones too.
+//! backup goes on under an earlier name, so what it undoes there is undone under the later ones too, and in their heirs.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::Hash;
@@ -123,8 +123,13 @@ impl FileEvents {
             }
             fates.add(logged, event);
         }
-        for id in Vec::from_iter(fates.earlier.keys().copied()) {
-            fates.pass_on_returns(id);
+        let heirs = fates.heirs.iter().flat_map(|(old, all)| all.iter().map(|it| (it.0, *old)));
+        let mut forebears = BTreeMap::from_iter(heirs);
+        // An undelete is also listed under the earlier names of the deleted one, so any of those may be here.
+        forebears.extend(&fates.earlier);
+        for &id in forebears.keys() {
+            let line = std::iter::successors(Some(id), |it| forebears.get(it).copied());
+            fates.pass_on_returns(id, line.last().unwrap_or(id));
         }
         Ok(fates)
     }
@@ -134,10 +139,10 @@ impl FileEvents {
         self.earlier.get(&id).map_or(id, |old| self.first(*old))
     }
 
-    /// Undoes the purges from an incarnation if a later store brought the file back under another name,
-    /// and nobody has purged it since under any.
-    fn pass_on_returns(&mut self, id: RepositoryId) {
-        let (first, Some(own)) = (self.first(id), self.pasts.get(&id).cloned()) else { return };
+    /// Undoes the purges from an incarnation if a later store brought the file back in another that descends
+    /// from the `first`, by renames or undeletes, and nobody has purged it since in any.
+    fn pass_on_returns(&mut self, id: RepositoryId, first: RepositoryId) {
+        let Some(own) = self.pasts.get(&id).cloned() else { return };
         let all = self.pasts_in(first);
         for (sha256, own) in own {
             let (Some(purge), Past { purged, tried, returned, .. }) = (own.purged, all[&sha256])
@@ -180,6 +185,7 @@ impl FileEvents {
                     Removed::Repository | Removed::LegacyRepository => {
                         self.add(logged, FileEvent::Deleted(repository))
                     }
+                    Removed::History(_) => {}
                 }
                 self.requests.entry(repository).or_default().push((logged, *removal));
             }
@@ -224,7 +230,7 @@ impl FileEvents {
 
     /// Every incarnation from which the log removes anything, under each of its earlier ids too.
     pub(crate) fn subjects(&self) -> BTreeSet<RepositoryId> {
-        self.pasts.keys().chain(self.deleted.keys()).copied().collect()
+        self.pasts.keys().chain(self.deleted.keys()).chain(self.requests.keys()).copied().collect()
     }
 
     /// An incarnation, and those as which it was undeleted.

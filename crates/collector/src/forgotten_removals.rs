@@ -6,11 +6,11 @@
 use std::collections::{BTreeSet, HashMap};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_catalog::{Repository, RepositoryName};
+use tessera_catalog::{CommitId, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_metadata::MAX_OPERATIONS;
 use tessera_runtime::Timestamp;
-use tessera_store::{Counted, Moment, Removal, Removed, RepositoryId, Retired};
+use tessera_store::{Counted, Moment, Removal, Removed, RepositoryId, Retired, Squash};
 
 use crate::file_log_replay::{FileEvents, Past, Standing};
 use crate::partitions::RECORDS_AT_ONCE;
@@ -23,6 +23,8 @@ pub struct Forgotten {
     pub name: String,
     /// Its record, unless the records have it only under other ids, or not at all.
     pub ours: Option<Repository>,
+    /// Its name's tombstone, if the records have it as deleted and it can be undeleted.
+    pub undeletable: Option<Repository>,
     /// Its name and `_id` on the legacy hub, which may serve it again.
     pub on_the_hub: Option<(RepositoryName, String)>,
     /// The files to purge, in order.
@@ -32,6 +34,8 @@ pub struct Forgotten {
     /// Purged files that the records never had. With a tombstone, an upload of one is logged as a return,
     /// which a restore of a later backup must know of.
     pub unrecorded: Vec<Sha256>,
+    /// The squashes to repeat, each with the user who asked for it.
+    pub squashes: Vec<(String, Squash)>,
     /// Whether to delete it.
     pub is_deleted: bool,
     /// Whether it had switched when it was deleted, so that the legacy hub still has it.
@@ -71,6 +75,7 @@ impl Forgotten {
                 (true, other.is_deletion_doubtful || may_be_back);
         }
         self.outlives_on_the_hub |= other.outlives_on_the_hub;
+        self.squashes.extend(other.squashes);
         self.requests.extend(other.requests);
     }
 
@@ -85,7 +90,7 @@ impl Forgotten {
             || self.purged.binary_search(file).is_ok() && !self.doubtful_files.contains(file)
     }
 
-    /// Whether there is anything to repeat.
+    /// Whether there is any purge, prune or deletion to repeat.
     pub fn removes_anything(&self) -> bool {
         self.is_deleted || !self.purged.is_empty() || !self.pruned.is_empty()
     }
@@ -142,7 +147,20 @@ impl Collector {
             found.on_the_hub =
                 removal.on_the_hub.clone().and_then(|(name, id)| Some((name.parse().ok()?, id)));
         }
-        found.ours.iter().for_each(|ours| found.name = ours.name.to_string());
+        if is_retired && found.ours.is_none() {
+            self.find_purges_in_deleted(fates, id, &mut found).await?;
+        }
+        let recorded = found.ours.as_ref().or(found.undeletable.as_ref());
+        recorded.iter().for_each(|it| found.name = it.name.to_string());
+        for (_, Removal { by, what, .. }) in &requests {
+            let Removed::History(squash) = what else { continue };
+            let is_lacking = match recorded {
+                Some(it) => !self.catalog.is_squash(it.id, CommitId(squash.commit)).await?,
+                // Only the legacy hub can still serve it.
+                None => found.on_the_hub.is_some() && !is_retired,
+            };
+            found.squashes.extend(is_lacking.then(|| (by.0.clone(), squash.clone())));
+        }
         let is_switched = found.ours.as_ref().is_some_and(|it| it.authority.is_switched());
         let is_the_hubs = !is_switched && found.on_the_hub.is_some() && !is_retired;
         if is_switched || is_the_hubs {
@@ -159,10 +177,38 @@ impl Collector {
             found.is_deleted = deletion != Standing::No;
             found.is_deletion_doubtful = deletion == Standing::Doubtful;
         }
-        let is_new = |logged| found.removes_anything() || fates.is_later_than_records(logged);
+        let is_lacking = found.removes_anything() || !found.squashes.is_empty();
+        let is_new = |logged| is_lacking || fates.is_later_than_records(logged);
         let requests = requests.into_iter().filter(|it| is_new(it.0));
         found.requests = requests.map(|(logged, removal)| (logged.at, removal)).collect();
         Ok(found)
+    }
+
+    /// The records may have it as deleted, and lack its undelete and the purges that followed.
+    async fn find_purges_in_deleted(
+        &self,
+        fates: &FileEvents,
+        id: RepositoryId,
+        found: &mut Forgotten,
+    ) -> Result<()> {
+        let deleted = self.catalog.follow_to_the_end(id).await?.filter(|it| it.deleted);
+        let Some(deleted) = deleted else { return Ok(()) };
+        let is_lacking = |asked: &Moment| {
+            fates.is_unsettled(asked) && (deleted.id == id || fates.is_of_a_later_store(asked))
+        };
+        let standing = fates.pasts_in(id).into_iter().filter(|(_, it)| it.asked > it.returned);
+        let (files, asked): (Vec<_>, Vec<_>) =
+            standing.filter_map(|(file, it)| Some((file, it.asked.filter(is_lacking)?))).unzip();
+        if !files.is_empty() {
+            let roots = self.store.last_roots(deleted.id).await?;
+            let gone = self.store.purged(deleted.id, &files).await?;
+            for ((file, asked), is_gone) in files.into_iter().zip(asked).zip(gone) {
+                let is_there = !is_gone && roots.get(&file).is_some_and(|it| asked.at > it.created);
+                found.purged.extend(is_there.then_some(file));
+            }
+        }
+        found.undeletable = Some(deleted);
+        Ok(())
     }
 
     async fn find_purges(
@@ -216,16 +262,10 @@ impl Collector {
         }
         // The commits that outdated a file may be forgotten too, so that it is a current one again.
         if !found.pruned.is_empty() || !unasked.is_empty() {
-            let mut outdated = BTreeSet::from_iter(found.pruned.drain(..));
-            for (_, head) in self.catalog.refs(id).await? {
-                for (_, file) in self.catalog.tree(id, head.tree).files("", "", usize::MAX).await? {
-                    outdated.remove(&file.sha256);
-                    found
-                        .current_and_unasked
-                        .extend(unasked.take(&file.sha256).filter(|_| file.lfs));
-                }
-            }
-            found.pruned.extend(outdated);
+            let heads = self.catalog.refs(id).await?.into_iter().map(|(_, head)| head.tree);
+            let current = self.catalog.large_files_in(id, heads.collect()).await?;
+            found.pruned.retain(|it| !current.contains_key(it));
+            found.current_and_unasked.extend(unasked.iter().filter(|it| current.contains_key(it)));
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use tessera_catalog::{
 use tessera_chunking::Sha256;
 use tessera_metadata::Error::Unsettled;
 use tessera_runtime::{background, charge};
-use tessera_store::{Error as StoreError, Reservation, Rooting, StagedFiles, Unrooted};
+use tessera_store::{Error as StoreError, Growth, Reservation, Rooting, StagedFiles, Unrooted};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -267,7 +267,13 @@ impl Hub {
         let (id, Proposal { changes, title, message, .. }) = (draft.repository.id, &draft.proposal);
         let only_deletes =
             !changes.is_empty() && !changes.iter().any(|it| matches!(it, Change::Put(..)));
-        let growth = tessera_store::Growth::of_removal(only_deletes, title.len() + message.len());
+        let mut growth = Growth::of_removal(only_deletes, title.len() + message.len());
+        if growth == Growth::Removal && self.store.is_under_quota(id).await {
+            let default = hold(|| self.catalog.conventions(id)).await?.default_branch();
+            if default.short() != draft.proposal.branch {
+                growth = Growth::Thinning;
+            }
+        }
         self.store.with_room_for_history(id, growth, self.commit_to_branch(draft)).await
     }
 

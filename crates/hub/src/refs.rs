@@ -146,9 +146,10 @@ impl Hub {
         // Links, modes and submodules are only in git's tree, which the new commit takes from the head.
         self.git_refs_among(&repository, Some(&RefName::Branch(new.0.to_owned()))).await?;
         let squash = hold(|| self.catalog.squash(&repository, new, message, caller.name()));
-        self.store.with_room_for_history(repository.id, growth, Box::pin(squash)).await?;
-        self.served.forget_everywhere(repository.id).await;
-        Ok(())
+        let made =
+            self.store.with_room_for_history(repository.id, growth, Box::pin(squash)).await?;
+        let logged = self.log_squash(caller, &repository, (new.0, made));
+        futures::join!(logged, self.served.forget_everywhere(repository.id)).0
     }
 
     /// Deletes a branch or tag.

@@ -1,14 +1,15 @@
-//! Logs purges, prunes, deletions and renames in the cells, so that a restore repeats the removals.
+//! Logs purges, prunes, squashes, deletions and renames in the cells, so that a restore repeats the removals.
 //!
 //! Each is logged once it has taken effect, so an entry is never of one that was refused, and no outage
 //! of the cells keeps a leaked file public. But it is acknowledged only with its entry.
 
 use futures::TryFutureExt;
 use tessera_accounts::Caller;
-use tessera_catalog::Repository;
+use tessera_catalog::{CommitId, Repository};
 use tessera_chunking::Sha256;
+use tessera_metadata::FormatLevel;
 use tessera_runtime::Timestamp;
-use tessera_store::{Error as StoreError, FileEvent, Purged, Removal, Removed, Retirement};
+use tessera_store::{Error as StoreError, FileEvent, Purged, Removal, Removed, Retirement, Squash};
 
 use crate::{Error, Hub, Result, hold};
 
@@ -38,6 +39,22 @@ impl Hub {
             }
         }
         Ok(())
+    }
+
+    /// Logs the squash of a branch into a commit.
+    pub(crate) async fn log_squash(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        (branch, made): (&str, CommitId),
+    ) -> Result<()> {
+        let level = || self.store.metadata().has_format(FormatLevel::SIX).err_into::<StoreError>();
+        if !hold(level).await? {
+            return Ok(());
+        }
+        let reached = hold(|| self.catalog.reached_files(repository.id)).await?;
+        let squash = Removed::History(Squash::new(branch, made.0, &reached));
+        self.log_removal((repository, &requester(caller)), squash).await
     }
 
     pub(crate) async fn log_removal(

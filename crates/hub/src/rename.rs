@@ -36,6 +36,7 @@ impl Hub {
             hold(|| records.note_rename(&opened)).await?;
         }
         let meant = opened.id;
+        self.store.require_room_to_rename(meant).await?;
         for _ in 0..ATTEMPTS {
             let is_exempt = from.owner() == to.owner();
             let copy =

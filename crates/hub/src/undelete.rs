@@ -5,13 +5,13 @@
 //! Invariant (saved): the file log links the old incarnation to the new one before the new one is named. So
 //! no restore takes the deletion as the explanation of a file that it cannot read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tessera_catalog::{Deleted, Error as CatalogError, Pending, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::{Timestamp, fault};
-use tessera_store::{Blocked, Error as StoreError, FileEvent, Purged, Remains, RepositoryId, Root};
+use tessera_store::{Blocked, Error as StoreError, FileEvent, Remains, RepositoryId, Root};
 
 use crate::concurrent_delete::says_retired;
 use crate::pending_copy::{PendingCopy, repeat};
@@ -111,15 +111,18 @@ impl Hub {
         let (Self { store, catalog, .. }, old) = (self, deleted.tombstone.id);
         let (mut roots, mut remains) =
             (store.last_roots(old).await?, self.remains_of_purged(old).await?);
+        let mut purged = store.all_purged(old).try_concat().await?;
         let blocked = self.blocked_among(id, &Vec::from_iter(roots.keys().copied())).await?;
-        let purged_at = Some(Timestamp::now());
-        for (sha256, root) in blocked.iter().filter_map(|file| roots.remove_entry(file)) {
-            remains.push(Remains { sha256, root, purged_at });
-        }
-        let tombstones = store.metadata().scan_all(old.key::<Purged>()).err_into::<StoreError>();
-        let mut purged: Vec<_> =
-            tombstones.map_ok(|(key, _)| Purged::file_in(&key)).try_collect().await?;
         purged.extend(&blocked);
+        // A restore's tombstones lie beside their roots.
+        let left_out = BTreeMap::from_iter(purged.iter().filter_map(|it| roots.remove_entry(it)));
+        remains.retain(|it| !left_out.contains_key(&it.sha256));
+        let purged_at = Some(Timestamp::now());
+        remains.extend(left_out.into_iter().map(|(sha256, root)| Remains {
+            sha256,
+            root,
+            purged_at,
+        }));
 
         let mut roots = Vec::from_iter(roots);
         self.revive_all(id, &roots).await?;

@@ -17,6 +17,7 @@ use tessera_runtime::fault;
 use tokio::time::timeout;
 
 use crate::deletions::{self, DELETIONS, PROOF};
+use crate::durable_log::line_in;
 use crate::markers::MARKERS;
 use crate::{Cell, Error, NoDeleting, ObjectKey, Objects, Place, Result};
 
@@ -321,13 +322,15 @@ impl LogInventory {
 }
 
 /// An entry of the file log begins with the hash of its rest, and a narrowing's name ends with its hash.
-/// The others say what matters in their names, and hold only a note, which must be text.
+/// The others say what matters in their names, and hold only a note, which must be text. That of a block or a
+/// revocation ends with its checksum.
 fn passes_its_checksum(name: &str, content: &[u8]) -> bool {
     match topic_of(name) {
         Some("files") => content
             .split_first_chunk()
             .is_some_and(|(hash, rest)| Sha256::of(rest).as_bytes() == hash),
         Some("narrowings") => name.ends_with(&Sha256::of(content).to_string()),
+        Some("blocks" | "revocations") if line_in(content).is_none() => false,
         None => deletions::decode(content).is_some(),
         _ => str::from_utf8(content).is_ok_and(|text| !text.contains('\0')),
     }

@@ -60,6 +60,10 @@ pub enum Error {
     )]
     HistoryOverQuota { account: Arc<str>, limit: u64, used: u64 },
     #[error(
+        "storage quota exceeded: {account}'s renames have left {left} bytes of commits, trees and tags behind. Rename after the next collection, or ask an operator to run one"
+    )]
+    RenamesOverQuota { account: Arc<str>, left: u64 },
+    #[error(
         "storage quota exceeded: {account}'s unfinished uploads have left {left} bytes, and may leave twice its quota. Try again in a day, or ask an operator to set the quota again"
     )]
     UnfinishedOverQuota { account: Arc<str>, left: u64 },
@@ -119,6 +123,7 @@ impl Error {
             // Not `Full`, whose status Xet clients retry for hours.
             Self::OverQuota { .. }
             | Self::HistoryOverQuota { .. }
+            | Self::RenamesOverQuota { .. }
             | Self::UnfinishedOverQuota { .. } => ErrorKind::Denied,
             Self::QuotaOfAnother { .. } => ErrorKind::Conflict,
             Self::Damaged { .. } => ErrorKind::Corrupt,

@@ -1,6 +1,6 @@
 //! The file log, which tells a restore what became of files after its backup was made.
 //!
-//! A restore repeats the purges and deletions that its backup lacks, so each is logged after it has
+//! A restore repeats the purges, squashes and deletions that its backup lacks, so each is logged after it has
 //! taken effect, and before it is acknowledged. Whatever undoes one is logged before it takes effect,
 //! and confirmed afterwards. None of those entries expires.
 //!
@@ -8,7 +8,7 @@
 //! have been healed and now lie in other packs, or it may be lost. It asks the operator about every
 //! unreadable file that it finds no entry for, so the other entries may expire.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -66,7 +66,7 @@ pub enum FileEvent {
     Pruned(FileId, Timestamp),
 }
 
-/// A purge, a prune or a deletion.
+/// A purge, a prune, a squash or a deletion.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Removal {
     /// The incarnation.
@@ -92,6 +92,39 @@ pub enum Removed {
     Repository,
     /// A repository whose deletion was forwarded to the legacy hub.
     LegacyRepository,
+    /// A branch's history, from format level six on.
+    History(Squash),
+}
+
+/// A squash, and what it left to readers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Squash {
+    /// The branch.
+    pub branch: String,
+    /// The commit that it made.
+    pub commit: [u8; 20],
+    /// How the hashes begin of the files that refs still reached, in order.
+    kept: Vec<[u8; 8]>,
+}
+
+impl Squash {
+    /// So many make an entry of three megabytes. Any others count as dropped.
+    const MOST_KEPT: usize = 400_000;
+
+    /// One after which refs reach these files.
+    pub fn new(branch: &str, commit: [u8; 20], reached: &BTreeSet<Sha256>) -> Self {
+        let kept = reached.iter().take(Self::MOST_KEPT).map(Self::start_of).collect();
+        Self { branch: branch.to_owned(), commit, kept }
+    }
+
+    /// Whether readers could still have this file.
+    pub fn has_kept(&self, file: &Sha256) -> bool {
+        self.kept.binary_search(&Self::start_of(file)).is_ok()
+    }
+
+    fn start_of(file: &Sha256) -> [u8; 8] {
+        *file.0.first_chunk().expect("a hash is longer")
+    }
 }
 
 impl Removed {

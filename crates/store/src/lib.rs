@@ -73,7 +73,7 @@ pub use commit_priority::{Claimed, CommitPriority, Queue};
 pub use copies::{Backlog, ClosedCell, Mended, StoredLayout, Wanted};
 pub use counted::{Count, Counted, CountedRoots, Dropped, PinnedFile, Recount};
 pub use error::{Error, Result};
-pub use file_log::{FileEvent, LoggedEvents, Moment, Removal, Removed};
+pub use file_log::{FileEvent, LoggedEvents, Moment, Removal, Removed, Squash};
 pub use hint::{FileId, Hint};
 pub use hint_holders::{Holder, IsPublic};
 pub use inline_roots::PinnedInlineFiles;

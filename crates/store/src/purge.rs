@@ -3,7 +3,7 @@
 //! Invariant (saved): a commit takes effect only if no purge came between its seeing its roots and
 //! its own transaction, so it never names a file that had already gone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::stream::BoxStream;
@@ -104,6 +104,9 @@ pub struct ObservedRoots {
     purges: Option<Version>,
 }
 
+/// The dates of the tombstones that are copies. The others are dated now.
+type Dates = BTreeMap<Sha256, Timestamp>;
+
 type WitnessKeys = (Key<Purges>, Vec<Key<Root>>);
 
 impl ObservedRoots {
@@ -154,16 +157,26 @@ impl Store {
         files: &[Sha256],
         kind: PurgeKind,
     ) -> Result<()> {
+        self.purge_dated(repository, files, (kind, &Dates::new())).await
+    }
+
+    async fn purge_dated(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+        tombstones: (PurgeKind, &Dates),
+    ) -> Result<()> {
         let mut files = files.to_vec();
         files.sort_unstable();
         files.dedup();
         for batch in files.chunks(Purged::AT_ONCE) {
-            self.patiently(|| self.purge_batch(repository, batch, kind)).await?;
+            self.patiently(|| self.purge_batch(repository, batch, tombstones)).await?;
         }
         Ok(())
     }
 
-    /// Purges these files in a copy, each with the kind of tombstone that its `source` has.
+    /// Purges these files in a copy, each with the kind and the date of the tombstone that its `source` has.
+    /// By that date, a restore sees that an upload to the copy undoes the purge.
     pub async fn purge_like(
         &self,
         source: RepositoryId,
@@ -171,14 +184,17 @@ impl Store {
         files: &[Sha256],
     ) -> Result<()> {
         let (theirs, ours) =
-            (self.purge_kinds(source, files).await?, self.purge_kinds(copy, files).await?);
+            (self.tombstones(source, files).await?, self.purge_kinds(copy, files).await?);
+        let dates = files.iter().zip(&theirs).filter_map(|it| Some((*it.0, it.1.as_ref()?.at)));
+        let dates = Dates::from_iter(dates);
+        let theirs = Vec::from_iter(theirs.into_iter().map(|it| Some(it?.kind)));
         for kind in [PurgeKind::Unstated, PurgeKind::ByHash, PurgeKind::Prune] {
             let is_due = |&at: &usize| {
                 ours[at] != Some(kind)
                     && theirs[at].or(ours[at]).unwrap_or(PurgeKind::ByHash) == kind
             };
             let due = Vec::from_iter((0..files.len()).filter(is_due).map(|at| files[at]));
-            self.purge_as(copy, &due, kind).await?;
+            self.purge_dated(copy, &due, (kind, &dates)).await?;
         }
         Ok(())
     }
@@ -198,7 +214,7 @@ impl Store {
         let (keys, versions): (Vec<_>, Vec<_>) = fences.iter().cloned().unzip();
         self.patiently(|| async {
             while let Some(mut transaction) =
-                self.purging_from(queue, repository, files, kind).await?
+                self.purging_from(queue, repository, files, (kind, &Dates::new())).await?
             {
                 fences.iter().for_each(|(key, version)| transaction.require(key, *version));
                 if self.commit(transaction).await?.is_some() {
@@ -315,11 +331,11 @@ impl Store {
         &self,
         repository: RepositoryId,
         files: &[Sha256],
-        kind: PurgeKind,
+        tombstones: (PurgeKind, &Dates),
     ) -> Result<()> {
         // If it has been deleted, that has done it, and tombstones would never be cleared.
         while let Some(transaction) =
-            self.purging_from(&Queue::default(), repository, files, kind).await?
+            self.purging_from(&Queue::default(), repository, files, tombstones).await?
         {
             if self.commit(transaction).await?.is_some() {
                 break;
@@ -335,7 +351,8 @@ impl Store {
         repository: RepositoryId,
         files: &[Sha256],
     ) -> Result<Option<Transaction>> {
-        self.purging_from(&Queue::default(), repository, files, PurgeKind::ByHash).await
+        self.purging_from(&Queue::default(), repository, files, (PurgeKind::ByHash, &Dates::new()))
+            .await
     }
 
     async fn purging_from(
@@ -343,7 +360,7 @@ impl Store {
         queue: &Queue,
         repository: RepositoryId,
         files: &[Sha256],
-        kind: PurgeKind,
+        (kind, dates): (PurgeKind, &Dates),
     ) -> Result<Option<Transaction>> {
         let (fence, retired) = (repository.key::<Purges>(), repository.key::<Retired>());
         let claims = repository.key::<Claimed>();
@@ -383,7 +400,8 @@ impl Store {
         {
             // A restore orders a file's purges and returns by these times, whichever nodes made them.
             let earlier = root.as_ref().map(|it| it.created).max(tombstone.map(|it| it.value.at));
-            let at = Timestamp::now().max(earlier.unwrap_or_default() + TICK);
+            let at = dates.get(sha256).copied().unwrap_or_else(Timestamp::now);
+            let at = at.max(earlier.unwrap_or_default() + TICK);
             transaction.delete(&Root::key(repository, sha256));
             transaction.put(key, &Purged { at, kind });
         }
@@ -442,9 +460,19 @@ impl Store {
         repository: RepositoryId,
         files: &[Sha256],
     ) -> Result<Vec<Option<PurgeKind>>> {
+        let tombstones = self.tombstones(repository, files).await?;
+        Ok(tombstones.into_iter().map(|found| Some(found?.kind)).collect())
+    }
+
+    /// Each file's tombstone, if it has one.
+    pub async fn tombstones(
+        &self,
+        repository: RepositoryId,
+        files: &[Sha256],
+    ) -> Result<Vec<Option<Purged>>> {
         let keys: Vec<_> = files.iter().map(|sha256| Purged::key(repository, sha256)).collect();
-        let tombstones = self.metadata().get_many(&keys).await?;
-        Ok(tombstones.into_iter().map(|found| Some(found?.value.kind)).collect())
+        let found = self.metadata().get_many(&keys).await?;
+        Ok(found.into_iter().map(|found| Some(found?.value)).collect())
     }
 
     /// Which of these files have been purged, and not uploaded again since.

@@ -15,7 +15,7 @@ use tessera_runtime::{ErrorKind, Timestamp, fault};
 use crate::manifest::Draft;
 use crate::unresponsive_cells::Waiting;
 use crate::upload::{Ending, Secured};
-use crate::{Error, FileHashAlias, Origin, RepositoryId, Result, Root, Store};
+use crate::{Error, FileHashAlias, Origin, PurgeKind, Purged, RepositoryId, Result, Root, Store};
 
 /// A full disk still takes a write of this size and one root.
 const BATCH_BYTES: usize = 48 << 10;
@@ -134,6 +134,18 @@ impl Store {
             }
         }
         if batch.bytes() > condition.bytes() { self.commit_repeatable(batch).await } else { Ok(()) }
+    }
+
+    /// Purges files of a deleted repository, which an undelete then leaves out. Only a restore may call it,
+    /// since nothing orders it with an undelete.
+    pub async fn purge_from_deleted(&self, deleted: RepositoryId, files: &[Sha256]) -> Result<()> {
+        let tombstone = Purged { at: Timestamp::now(), kind: PurgeKind::ByHash };
+        for files in files.chunks(Purged::AT_ONCE) {
+            let mut batch = Transaction::new(deleted.partition());
+            files.iter().for_each(|file| batch.put(&Purged::key(deleted, file), &tombstone));
+            self.commit_repeatable(batch).await?;
+        }
+        Ok(())
     }
 
     async fn commit_repeatable(&self, batch: Transaction) -> Result<()> {

@@ -1,8 +1,9 @@
 //! What earlier releases have squashed.
 
 use serde::{Deserialize, Serialize};
-use tessera_catalog::{CommitId, RepositoryRecord};
+use tessera_catalog::{CommitId, Error, RefName, RepositoryRecord};
 use tessera_metadata::Record;
+use tessera_store::PurgeKind;
 
 use crate::{World, proposal, put};
 
@@ -49,4 +50,20 @@ async fn a_squash_does_not_drop_the_file_that_an_inline_pointer_names() {
     // An export asks the same of its heads.
     let head = world.at("main").await.unwrap().head;
     assert_eq!(catalog.pointed_to_from(repository.id, &[head]).await.unwrap(), [weights].into());
+}
+
+#[tokio::test]
+async fn an_inline_pointers_weights_count_as_a_file_of_its_tree() {
+    let world = World::new().await;
+    let (catalog, repository) = (&world.catalog, &world.repository);
+    let weights = tessera_chunking::Sha256::of(b"weights");
+    let text = world.upload(&format!("\n{}", tessera_catalog::lfs_pointer(weights, 7))).await;
+    catalog.commit(repository, &proposal([put("pointer", text)])).await.unwrap();
+    let head = world.at("main").await.unwrap().head;
+    // A restore asks this before it repeats a prune.
+    let large = catalog.large_files_in(repository.id, vec![head.tree]).await.unwrap();
+    assert_eq!(large, [(weights, "pointer".to_owned())].into());
+    world.store.purge_as(repository.id, &[weights], PurgeKind::Prune).await.unwrap();
+    let tagged = catalog.create_ref(repository, &RefName::Tag("v1".into()), head).await;
+    assert!(matches!(tagged, Err(Error::TagOfPruned { .. })), "{tagged:?}");
 }

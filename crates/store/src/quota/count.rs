@@ -29,6 +29,7 @@ const COUNT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 pub(super) struct Count {
     pub(super) bytes: u64,
     live_history_bytes: u64,
+    renamed_history_bytes: u64,
     deleted_history_bytes: u64,
     records: u32,
 }
@@ -38,6 +39,7 @@ impl Count {
         Self {
             bytes: self.bytes + other.bytes,
             live_history_bytes: self.live_history_bytes + other.live_history_bytes,
+            renamed_history_bytes: self.renamed_history_bytes + other.renamed_history_bytes,
             deleted_history_bytes: self.deleted_history_bytes + other.deleted_history_bytes,
             records: self.records.saturating_add(other.records),
         }
@@ -135,20 +137,22 @@ impl Store {
         let counted_at = Timestamp(now.0 + u64::from(now == before.counted_at));
         // A history has many more records than roots, so it is read only when it seems too large.
         let allowance = self.history_allowance(&before);
-        let has_history = before.history_bytes >= allowance;
+        let has_history = before.history_bytes + before.renamed_bytes >= allowance;
         let count = self.count_with(&before.account, has_history).await?;
         // Deleted repositories keep their records for the grace, and have as large an allowance of their own.
         let counted =
             count.live_history_bytes + count.deleted_history_bytes.saturating_sub(allowance);
         let replace = |quota: Quota| {
             let used_bytes = count.bytes + quota.used_bytes.saturating_sub(before.used_bytes);
-            let history_bytes = match has_history {
-                true => counted + quota.history_bytes.saturating_sub(before.history_bytes),
-                false => quota.history_bytes,
+            let since = quota.history_bytes.saturating_sub(before.history_bytes);
+            let (history_bytes, renamed_bytes) = match has_history {
+                true => (counted + since, count.renamed_history_bytes),
+                false => (quota.history_bytes, quota.renamed_bytes),
             };
             (quota.counted_at == before.counted_at).then_some(Quota {
                 used_bytes,
                 history_bytes,
+                renamed_bytes,
                 counted_at,
                 next_count: Timestamp(0),
                 ..quota
@@ -170,6 +174,7 @@ impl Store {
             let history = Count {
                 bytes: 0,
                 live_history_bytes: size.live_bytes,
+                renamed_history_bytes: size.renamed_bytes,
                 deleted_history_bytes: size.deleted_bytes,
                 records: size.records,
             };

@@ -30,9 +30,11 @@ const REPORTS_PER_ALLOWANCE: u64 = 1000;
 pub enum Growth {
     /// It is refused once the allowance is used up.
     Addition,
-    /// A rename, which leaves a deleted copy behind, or a small push by git, which may be a removal. It is
-    /// refused once a second allowance is used up.
+    /// A rename, or a small push by git, which may be a removal. It is refused once a second allowance is used up.
     Tidying,
+    /// A deletion of files on a branch that can be deleted itself. Each branch has room for as many of those
+    /// as it has files, so they are refused once a third allowance is used up.
+    Thinning,
     /// It is never refused. Additions bound how many there can be.
     Removal,
 }
@@ -53,7 +55,9 @@ impl Growth {
 pub struct HistorySize {
     /// That of its repositories.
     pub live_bytes: u64,
-    /// That of its incarnations which have no name, and have not been cleared.
+    /// That of the copies which renames have left, until the next collection.
+    pub renamed_bytes: u64,
+    /// That of its other incarnations which have no name, and have not been cleared.
     pub deleted_bytes: u64,
     /// How many records those are.
     pub records: u32,
@@ -76,11 +80,22 @@ impl Store {
             .saturating_add(quota.limit_bytes / QUOTA_BYTES_PER_BYTE)
     }
 
-    /// Returns the ledger that pays for this repository's history, if any does, unless its allowance is used up.
+    /// Refuses to rename a repository while its owner's history, with what earlier renames have left, takes three allowances.
+    pub async fn require_room_to_rename(&self, repository: RepositoryId) -> Result<()> {
+        let refuse = |quota: Quota, used: u64, limit| {
+            let left = quota.renamed_bytes;
+            let is_over = left > 0 && (used + left) / 3 >= limit;
+            is_over.then(|| Error::RenamesOverQuota { account: quota.account.into(), left })
+        };
+        self.admit_history(repository, &refuse).await.map(drop)
+    }
+
+    /// Returns the ledger that pays for this repository's history, if any does, unless `refuse` objects to its
+    /// use and its allowance.
     async fn admit_history(
         &self,
         repository: RepositoryId,
-        growth: Growth,
+        refuse: &(dyn Fn(Quota, u64, u64) -> Option<Error> + Sync),
     ) -> Result<Option<Arc<Ledger>>> {
         let ledger = self.ledger(repository.account());
         if !self.has_quota(&ledger, repository).await {
@@ -90,12 +105,7 @@ impl Store {
             let quota = ledger.quota()?;
             let (used, limit) =
                 (quota.history_bytes + ledger.history.bytes(), self.history_allowance(&quota));
-            let is_over = match growth {
-                Growth::Addition => used >= limit,
-                Growth::Tidying => used / 2 >= limit,
-                Growth::Removal => false,
-            };
-            is_over.then(|| Error::HistoryOverQuota { account: quota.account.into(), limit, used })
+            refuse(quota, used, limit)
         };
         if refusal().is_some() {
             let asked = Instant::now();
@@ -128,7 +138,16 @@ impl Store {
         growth: Growth,
         write: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let Some(ledger) = self.admit_history(repository, growth).await? else {
+        let refuse = |quota: Quota, used: u64, limit| {
+            let is_over = match growth {
+                Growth::Addition => used >= limit,
+                Growth::Tidying => used / 2 >= limit,
+                Growth::Thinning => used / 3 >= limit,
+                Growth::Removal => false,
+            };
+            is_over.then(|| Error::HistoryOverQuota { account: quota.account.into(), limit, used })
+        };
+        let Some(ledger) = self.admit_history(repository, &refuse).await? else {
             return write.await;
         };
         let outcome = ledger.history.watch(write).await;

@@ -61,6 +61,8 @@ pub struct Quota {
     /// What unfinished uploads had left at the time below.
     unfinished_bytes: u64,
     unfinished_at: Timestamp,
+    /// What the last count of its history found of the copies that renames have left.
+    renamed_bytes: u64,
 }
 
 impl Record for Quota {
@@ -184,6 +186,7 @@ impl Store {
                 history_bytes,
                 unfinished_bytes,
                 unfinished_at,
+                renamed_bytes: 0,
             });
         }
         loop {

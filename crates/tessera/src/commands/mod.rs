@@ -27,6 +27,7 @@ mod pull;
 mod push;
 mod quota;
 mod repeated_removals;
+mod repeated_squashes;
 mod scheduled_backups;
 mod scrub;
 mod serve;

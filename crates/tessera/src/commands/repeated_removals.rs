@@ -36,7 +36,7 @@ pub(super) fn bring_back(
         let lines = String::from_iter(describe(all).0.iter().map(|it| format!("\n  {it}")));
         let rest = if lines.is_empty() { "" } else { " Without the option, this would be done:" };
         let problem = format!(
-            "--bring-back {unused} names nothing that was purged or deleted since. A dataset is \
+            "--bring-back {unused} names nothing that was purged, squashed or deleted since. A dataset is \
              named datasets/OWNER/NAME. {state}.{rest}{lines}"
         );
         return Err(Error::new(ErrorKind::NotFound, problem));
@@ -100,6 +100,9 @@ pub(super) async fn repeat(
             store.purge_as(ours.id, &one.pruned, PurgeKind::Prune).await?;
             store.purge_unless_stored(ours.id, &one.unrecorded).await?;
         }
+        if let Some(deleted) = &one.undeletable {
+            store.purge_from_deleted(deleted.id, &one.purged).await?;
+        }
         match (&copies, &ours) {
             _ if one.purged.is_empty() => {}
             (Some(copies), _) => copies.purge(ours.as_ref(), &one.purged).await?,
@@ -117,7 +120,7 @@ pub(super) async fn repeat(
         }
         let can_be_undone = match &ours {
             Some(ours) if one.is_deleted => catalog.may_come_back(ours.id).await?,
-            ours => ours.is_some(),
+            ours => ours.is_some() || one.undeletable.is_some(),
         };
         beyond_recall.extend((one.removes_anything() && !can_be_undone).then(|| one.name.clone()));
     }
@@ -155,6 +158,9 @@ fn audit_entries(at: Timestamp, Removal { name, by, what, .. }: &Removal) -> Vec
     let (action, files) = match what {
         Removed::Purged(files) => ("purge", files),
         Removed::Pruned(files) => ("prune", files),
+        Removed::History(squash) => {
+            return vec![entry("squash", json!({ "repository": name, "branch": squash.branch }))];
+        }
         Removed::Repository | Removed::LegacyRepository => {
             return vec![entry("delete", json!({ "repository": name }))];
         }

@@ -22,6 +22,7 @@ use tessera_store::{RepositoryId, Store};
 
 use super::found_disks;
 use super::repeated_removals::{self, BringBack, parse_bring_back};
+use super::repeated_squashes::{self, Squashed};
 use crate::node::Engines;
 use crate::output::Output;
 
@@ -46,7 +47,7 @@ pub(super) struct Options {
     // cannot bring their objects back (journal/restored-files.md).
     #[arg(long, value_name = "CODE")]
     give_up: Option<String>,
-    /// Do not repeat the purges and the deletion of this repository, or with `*` of any. It may be repeated
+    /// Do not repeat the purges, the squashes and the deletion of this repository, or with `*` of any. It may be repeated
     // It lets a restore undo deletions; there is no gain to measure. It is off because what was
     // removed may be a leaked secret. Give it to undo a mistake (journal/removal-log.md).
     #[arg(long, value_name = "REPOSITORY", value_parser = parse_bring_back)]
@@ -113,6 +114,7 @@ struct Settled {
     files: Unreadable,
     /// The repositories in which a repeated removal cannot be undone.
     beyond_recall: Vec<String>,
+    squashed: Vec<Squashed>,
     revoked: u64,
     blocked: usize,
     narrowed: usize,
@@ -239,6 +241,10 @@ async fn settle(
         eprintln!("{line}");
     }
     let beyond_recall = repeated_removals::repeat(store, &catalog, &files).await?;
+    let squashed = repeated_squashes::repeat(store, &catalog, &files.forgotten).await?;
+    for one in squashed.iter().filter(|_| !output.json) {
+        eprintln!("{}", one.describe());
+    }
     collector.give_up(&files).await?;
     // A store with one group has gone back as a whole.
     let is_out_of_step =
@@ -264,6 +270,7 @@ async fn settle(
         packs,
         files,
         beyond_recall,
+        squashed,
         revoked,
         blocked,
         narrowed: narrowed.repeated,
@@ -276,6 +283,7 @@ fn report(store: &Store, settled: Settled, output: Output) -> Value {
         packs: found,
         files,
         beyond_recall,
+        squashed,
         revoked,
         blocked,
         narrowed,
@@ -346,6 +354,7 @@ fn report(store: &Store, settled: Settled, output: Output) -> Value {
         "recovered_files": files.recovered,
         "purged_files": removed,
         "repeated_removals": repeated,
+        "repeated_squashes": squashed,
         "revoked_tokens": revoked,
         "blocked_files": blocked,
         "narrowings": narrowed,

@@ -18,6 +18,7 @@ mod resumes;
 mod root;
 mod scheduled;
 mod splits;
+mod squashes;
 mod starting;
 mod undeletes;
 

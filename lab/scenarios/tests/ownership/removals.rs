@@ -443,41 +443,135 @@ async fn a_restore_reads_many_entries_at_once() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_a_second_undelete_brings_back_a_purged_file() {
-    let is_back = async {
+async fn a_purge_is_repeated_in_a_repository_that_the_backup_has_as_deleted() -> Result<()> {
+    for is_swept in [false, true] {
         let (_cell, old, new) = Site::two_on_one_cell().await?;
         let node = old.start().await?;
         let sha256 = push(&node, PATH, &bytes()).await?;
+        push(&node, "kept.bin", &noise(2, 100_000)).await?;
         model_at(&node).delete().await?;
         let backup = old.back_up().await?;
         undelete(&node, None).await?;
         model_at(&node).purge(&sha256).await?;
+        if is_swept {
+            node.operator.run(crate::COLLECT).await?;
+        }
         drop(node);
         new.run(&["restore", &backup]).await?;
         let node = new.start().await?;
         undelete(&node, None).await?;
-        anyhow::Ok(ensure_file(&node, PATH, &bytes()).await.is_ok())
-    };
-    assert!(!is_back.await.unwrap(), "known issue");
+        ensure_gone(&model_at(&node), PATH).await?;
+        ensure_file(&node, "kept.bin", &noise(2, 100_000)).await?;
+        if !is_swept {
+            undelete(&node, Some(&sha256)).await?;
+            ensure_file(&node, PATH, &bytes()).await?;
+        }
+    }
+    Ok(())
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_a_check_misses_a_flipped_bit_in_the_note_of_a_block() {
-    let is_passed = async {
-        let (cell, site, _) = Site::two_on_one_cell().await?;
-        let node = site.start().await?;
+async fn a_purge_that_was_undone_after_another_undelete_is_not_repeated() -> Result<()> {
+    for is_purged_again in [false, true] {
+        let (cell, first, second) = Site::two_on_one_cell().await?;
+        let (node, third) = (first.start().await?, Site::new(&[&cell])?);
         let sha256 = push(&node, PATH, &bytes()).await?;
-        node.operator.run(&["block", "add", &sha256, "--reason", "ticket 6"]).await?;
-        let flipped = cell.edit(|all| {
-            let notes = all
-                .iter_mut()
-                .filter(|it| it.0.starts_with("markers/blocks/") && it.1 == "ticket 6");
-            notes.map(|(_, note)| *note = "ticket 7".into()).count()
-        });
-        ensure!(flipped > 0);
-        anyhow::Ok(node.operator.run(&["check"]).await.is_ok())
-    };
-    assert!(!is_passed.await.unwrap(), "known issue");
+        model_at(&node).delete().await?;
+        let (older, newer) = (first.back_up().await?, first.path("newer").display().to_string());
+        undelete(&node, None).await?;
+        first.run(&["create", &newer]).await?;
+        model_at(&node).purge(&sha256).await?;
+        drop(node);
+        second.run(&["restore", &older]).await?;
+        let node = second.start().await?;
+        undelete(&node, None).await?;
+        push(&node, PATH, &bytes()).await?;
+        if is_purged_again {
+            model_at(&node).purge(&sha256).await?;
+        }
+        drop(node);
+
+        third.run(&["restore", &newer]).await?;
+        let node = third.start().await?;
+        match is_purged_again {
+            true => ensure_gone(&model_at(&node), PATH).await?,
+            false => ensure_file(&node, PATH, &bytes()).await?,
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_upload_undoes_a_purge_whose_tombstone_a_slow_clock_has_copied() -> Result<()> {
+    for is_rename in [true, false] {
+        let (_cell, old, new) = Site::two_on_one_cell().await?;
+        let node = old.start().await?;
+        let behind = Node::options().data(old.data.clone()).args(&old.config.arguments());
+        let behind = behind.clock("-10m")?.start().await?;
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        let (backup, mut model) = (old.back_up().await?, model_at(&behind));
+        model_at(&node).purge(&sha256).await?;
+        if is_rename {
+            let names = json!({ "fromRepo": "ada/engine", "toRepo": "ada/motor" });
+            model.client().post("/api/repos/move", &names).await?;
+            model = model.client().model("ada/motor");
+        } else {
+            model.delete().await?;
+            undelete(&behind, None).await?;
+        }
+        model.push(Protocol::WholeFile, "main", PATH, bytes()).await?;
+        drop((node, behind));
+        new.run(&["restore", &backup]).await?;
+        ensure_file(&new.start().await?, PATH, &bytes()).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_check_finds_any_flipped_bit_in_the_note_of_a_block_or_a_revocation() -> Result<()> {
+    let (cell, site, _) = Site::two_on_one_cell().await?;
+    let node = site.start().await?;
+    let sha256 = push(&node, PATH, &bytes()).await?;
+    node.operator.run(&["block", "add", &sha256, "--reason", "ticket 6"]).await?;
+    crate::Token::create(&node).await?.revoke(&node).await?;
+    for (topic, at) in [("blocks", 7), ("blocks", 8), ("blocks", 9), ("revocations", 0)] {
+        let flip = || {
+            cell.edit(|all| {
+                let prefix = format!("markers/{topic}/");
+                for (_, note) in all.iter_mut().filter(|it| it.0.starts_with(&prefix)) {
+                    let flipped = note.iter().enumerate().map(|it| it.1 ^ u8::from(it.0 == at));
+                    *note = Vec::from_iter(flipped).into();
+                }
+            })
+        };
+        flip();
+        refused(node.operator.run(&["check"]).await, "no cell has a sound copy")?;
+        flip();
+    }
+    node.operator.run(&["check"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_block_stays_lifted_although_its_entry_could_not_be_removed() -> Result<()> {
+    for is_blocked_again in [false, true] {
+        let (cell, old, new) = Site::two_on_one_cell().await?;
+        let node = old.start().await?;
+        let sha256 = push(&node, PATH, &bytes()).await?;
+        let (backup, block) = (old.back_up().await?, ["block", "add", &sha256, "--reason", "why"]);
+        node.operator.run(&block).await?;
+        cell.misbehave(|it| (it.verb == Verb::Delete).then_some(Fault::Denied));
+        node.operator.run(&["block", "remove", &sha256]).await?;
+        refused(node.operator.run(&["block", "remove", &sha256]).await, "is not blocked")?;
+        if is_blocked_again {
+            node.operator.run(&block).await?;
+        }
+        drop(node);
+        cell.behave();
+        new.run(&["restore", &backup]).await?;
+        let node = new.start().await?;
+        assert_eq!(ensure_file(&node, PATH, &bytes()).await.is_err(), is_blocked_again);
+        let blocks = node.operator.json(&["block", "list"]).await?;
+        assert_eq!(blocks[0]["reason"].as_str(), is_blocked_again.then_some("why"));
+    }
+    Ok(())
 }

@@ -85,6 +85,49 @@ async fn add_history(model: &Repository, way: &str, number: usize) -> lab_driver
 }
 
 #[tokio::test]
+async fn what_renames_leave_behind_stops_only_further_renames() -> Result<()> {
+    let scene = with_little_room_for_history().await?;
+    for number in 0..6 {
+        add_history(&scene.model, "tags", number).await?;
+    }
+    let (mut name, mut renames) = (scene.model.id().to_owned(), 0);
+    let refusal = loop {
+        let next = format!("ada/m{renames}");
+        let names = json!({ "fromRepo": name, "toRepo": next });
+        match scene.ada.post("/api/repos/move", &names).await {
+            Ok(_) if renames < 8 => (name, renames) = (next, renames + 1),
+            outcome => break outcome,
+        }
+    };
+    assert!(renames >= 3, "{renames} renames");
+    assert_refused(refusal, 403, "next collection");
+    add_history(&scene.ada.model(&name), "tags", 6).await?;
+    scene.node.operator.run(&["gc", "run"]).await?;
+    let names = json!({ "fromRepo": name, "toRepo": "ada/last" });
+    Ok(scene.ada.post("/api/repos/move", &names).await.map(drop)?)
+}
+
+#[tokio::test]
+async fn far_past_the_allowance_files_are_deleted_only_on_the_default_branch() -> Result<()> {
+    let scene = with_little_room_for_history().await?;
+    let model = &scene.model;
+    model.commit("main", &[Edit::Inline("a", b"a"), Edit::Inline("b", b"b")]).await?;
+    model.create_branch("side", "main").await?;
+    for number in 0..4 {
+        add_history(model, "tags", number).await?;
+    }
+    model.commit("side", &[Edit::Delete("a")]).await?;
+    scene.node.operator.run(&["quota", "set", "ada", "1TB"]).await?;
+    for number in 4..32 {
+        add_history(model, "tags", number).await?;
+    }
+    scene.node.operator.run(&["quota", "set", "ada", "1GB"]).await?;
+    assert_refused(model.commit("side", &[Edit::Delete("b")]).await, 403, EXCEEDED);
+    model.commit("main", &[Edit::Delete("b")]).await?;
+    Ok(model.delete_branch("side").await?)
+}
+
+#[tokio::test]
 async fn commits_tags_and_trees_are_refused_once_they_have_used_up_their_allowance() -> Result<()> {
     for way in ["commits", "tags", "trees"] {
         let scene = with_little_room_for_history().await?;
