@@ -3,7 +3,7 @@
  * One copy stands for all three. The volume moves from disk 0 to disk 1, and perhaps back, unless a move is abandoned.
  * A backup is made at any moment, and is restored while both disks are away, so that the restore learns nothing from them
  * (disk_restore.pml has the disks that it finds). Each disk follows the record whenever it likes, and keeps
- * the last one that named it.
+ * the last one that named it. In place of the restore, a gateway or a clone may put orders to erase into the record.
  *
  * Three things must hold.
  * 1. The object stays on some disk.
@@ -16,10 +16,18 @@ typedef Line { byte since, order; bool isComplete };
 Line record[2], backup[2], kept[2];
 byte generation = 1, keptGeneration[2];
 bool has[2], isRestored;
+/* The stay whose erasure the worker has repeated to each disk. Its call may arrive at any later time. */
+byte told[2];
 
 inline assign(to, from) { to.since = from.since; to.order = from.order; to.isComplete = from.isComplete }
 
 inline keep(d) { assign(kept[d], record[d]); keptGeneration[d] = generation }
+
+#ifdef BUG_ERASED_ON_THE_RECORDS_WORD
+#define IS_REPEATED(d) true
+#else
+#define IS_REPEATED(d) (record[d].order == told[d] || record[d].order == kept[d].order)
+#endif
 
 inline follow(d) {
   if
@@ -44,10 +52,13 @@ inline follow(d) {
   fi;
   isMisjudged = false;
   if
+#ifndef BUG_ERASED_ON_THE_RECORDS_WORD
+  :: record[d].order != 0 && !IS_REPEATED(d) -> keep(d); kept[d].order = 0
+#endif
 #ifdef BUG_ERASURE_FORGOTTEN
-  :: record[d].order != 0 -> has[d] = false; kept[d].since = 0; kept[d].isComplete = false; keptGeneration[d] = 0
+  :: record[d].order != 0 && IS_REPEATED(d) -> has[d] = false; kept[d].since = 0; kept[d].isComplete = false; keptGeneration[d] = 0
 #else
-  :: record[d].order != 0 -> has[d] = false; keep(d)
+  :: record[d].order != 0 && IS_REPEATED(d) -> has[d] = false; keep(d)
 #endif
   :: record[d].since != 0 -> keep(d)
   :: record[d].since == 0 && record[d].order == 0 && kept[d].since != 0 -> keep(d)
@@ -55,7 +66,7 @@ inline follow(d) {
   fi;
   assert(has[0] || has[1]);
   assert(has[d] || !kept[d].isComplete);
-  assert(!has[d] || record[d].since != 0)
+  assert(!has[d] || record[d].since != 0 || record[d].order != 0)
 }
 
 /* A disk gets a copy only after it has followed the record that makes it a spare. */
@@ -68,9 +79,12 @@ inline move(from, to) {
   atomic {
     !isRestored -> generation++; record[to].isComplete = true;
     record[from].order = record[from].since; record[from].since = 0; record[from].isComplete = false };
+  if :: atomic { !isRestored -> told[from] = record[from].order } :: skip fi;
   /* An order leaves the record when it has been obeyed, or its disk is silent. */
   atomic { !isRestored -> record[from].order = 0 }
 }
+
+inline forge(d) { record[d].order = record[d].since; record[d].since = 0; record[d].isComplete = false }
 
 proctype store() { bool isMisjudged; move(0, 1); move(1, 0); abandoned: skip }
 
@@ -85,5 +99,8 @@ init {
     run store(); run disk(0); run disk(1) };
   atomic { assign(backup[0], record[0]); assign(backup[1], record[1]) };
   /* Generations of the new epoch are higher than all before. */
-  atomic { assign(record[0], backup[0]); assign(record[1], backup[1]); generation = 15; isRestored = true }
+  if
+  :: atomic { assign(record[0], backup[0]); assign(record[1], backup[1]); generation = 15; isRestored = true }
+  :: atomic { forge(0); forge(1); generation = 15; isRestored = true }
+  fi
 }

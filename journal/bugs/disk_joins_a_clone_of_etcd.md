@@ -25,4 +25,4 @@ It must ask before the mark too, or a restart would make the second one.
 **Could the clone's collection delete the original's packs?** Which etcd a disk server has makes no difference to that. A clone's nodes find the disks in their own records, and a disk deletes for whoever has the second key.
 The guards are those of an S3 cell: a node compares its etcd with the checkpoints in the places before it starts and before it deletes, and keeps an object whose pin is newer than its metadata.
 `a_node_of_a_copy_cannot_collect_the_packs_on_the_originals_disks` shows that on real processes: once the original has written, the clone's node does not start.
-A clone whose node starts first, while the original is stopped, is the store from then on, and collects like it. What a joined disk added was that it obeyed the clone's orders to erase whole volumes, with no such comparison of its own.
+A clone whose node starts first, while the original is stopped, is the store from then on, and collects like it. What a joined disk added was that it obeyed the clone's orders to erase whole volumes, with no such comparison of its own. [It no longer does.](disk_obeys_a_clone.md)

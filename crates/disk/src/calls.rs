@@ -1,7 +1,7 @@
 //! Each call of [`Disk`] as a value, so that one function can carry them all.
 //!
 //! Requests and replies cross the wire in postcard, so new variants go at the end. So may a new field of a request,
-//! which an older server ignores, and which reads as `false` if an older node leaves it out.
+//! which an older server ignores, and which reads as `false` or `None` if an older node leaves it out.
 
 use std::ops::Range;
 
@@ -11,8 +11,8 @@ use tessera_objects::Payload;
 use tessera_runtime::{Reserve, phase};
 
 use crate::{
-    Description, Disk, DiskId, Error, Fill, Load, Mended, Object, Recalled, Result, Summary,
-    VolumeId, VolumeRecord,
+    Description, Disk, DiskId, Error, Fill, Generation, Load, Mended, Object, Recalled, Result,
+    Summary, VolumeId, VolumeRecord,
 };
 
 /// A call, without the bytes that go with it.
@@ -52,6 +52,8 @@ pub enum Request {
     },
     Follow {
         volume: VolumeId,
+        /// The stay whose copy the caller wants erased.
+        erases: Option<Generation>,
     },
     Mend {
         volume: VolumeId,
@@ -203,7 +205,11 @@ impl<L: Line> Disk for L {
     }
 
     async fn follow(&self, volume: VolumeId) -> Result<VolumeRecord> {
-        ask!(self, Request::Follow { volume }, Record)
+        ask!(self, Request::Follow { volume, erases: None }, Record)
+    }
+
+    async fn erase(&self, volume: VolumeId, stay: Generation) -> Result<VolumeRecord> {
+        ask!(self, Request::Follow { volume, erases: Some(stay) }, Record)
     }
 
     async fn mend(&self, volume: VolumeId, name: &str) -> Result<Mended> {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessera_objects::Payload;
 
-use crate::{DiskId, DiskRecord, Result, Site, Space, VolumeId, VolumeRecord, frames};
+use crate::{DiskId, DiskRecord, Generation, Result, Site, Space, VolumeId, VolumeRecord, frames};
 
 /// The largest object. A full pack that does not compress is a little over 64 MiB.
 pub const MAX_OBJECT_BYTES: usize = 80 << 20;
@@ -69,9 +69,12 @@ pub trait Disk: Send + Sync + 'static {
     /// spare answers, so the caller must know from the record which of them are complete.
     async fn list(&self, volume: VolumeId, prefix: &str) -> Result<Vec<(String, u64)>>;
 
-    /// Has the disk read the volume's record and obey it: seal, become a spare, or erase its copy.
+    /// Has the disk read the volume's record and obey it: seal, become a spare, or stop being a holder.
     /// Returns the record that it has obeyed.
     async fn follow(&self, volume: VolumeId) -> Result<VolumeRecord>;
+
+    /// The same, and has it erase its copy if the record orders that for this `stay`. It takes the second key.
+    async fn erase(&self, volume: VolumeId, stay: Generation) -> Result<VolumeRecord>;
 
     /// Has the disk check its copy of an object, and fetch one from the other holders unless it is sound.
     /// If all of them answer and none can send it, the error is `Damaged` or `NotFound`.

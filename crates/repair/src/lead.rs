@@ -287,7 +287,7 @@ impl Leading {
         }
     }
 
-    /// Does nothing if a disk is too busy. Without a plan, only its orders to erase are passed on.
+    /// Does nothing if a disk is too busy. Without a plan, only its leftover orders to erase are withdrawn.
     fn start(&mut self, id: VolumeId, plan: Option<Plan>) {
         let Some(volume) = self.tables.volume(id).cloned() else { return };
         let copying = Copying::of(&self.tables.fleet, &volume, plan.as_ref());
@@ -300,7 +300,9 @@ impl Leading {
             match plan {
                 Some(plan) => repair.refill(&fleet, &volume, &plan).await,
                 None => match VolumeRecord::read(&repair.metadata, id).await? {
-                    Some(stored) => repair.announce(&fleet, &stored).await.map(|()| Outcome::Done),
+                    Some(stored) => {
+                        repair.announce(&fleet, &stored, &[]).await.map(|()| Outcome::Done)
+                    }
                     None => Ok(Outcome::Done),
                 },
             }

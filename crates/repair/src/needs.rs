@@ -22,6 +22,11 @@ pub enum Need {
 pub trait Needs: Send + Sync + 'static {
     /// What names an object that a disk has listed.
     async fn need_of(&self, name: &str) -> Result<Need>;
+
+    /// Fails if the cell may be another store's by now, or if what the metadata has said may be a clone's word.
+    async fn confirm_may_erase(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// An object passes from its intent to a record and on to the trash, so all three are read at one instant.
@@ -53,5 +58,13 @@ impl Needs for Store {
             (.., Some(_)) => Need::Trashed,
             _ => Need::None,
         })
+    }
+
+    async fn confirm_may_erase(&self) -> Result<()> {
+        let objects = self.objects();
+        for cell in objects.cells().filter(|cell| objects.has_volumes(*cell)) {
+            objects.confirm_cell(cell).await?;
+        }
+        Ok(self.metadata().confirm_current().await?)
     }
 }

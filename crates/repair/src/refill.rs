@@ -91,7 +91,9 @@ impl Repair {
             let Some(stored) = self.swap(&sealed, next).await? else {
                 return Ok(Outcome::Overtaken);
             };
-            self.announce(fleet, &stored).await?;
+            let is_ours = |it: &&Tenure| !record.erasures.contains(it);
+            let ordered = Vec::from_iter(stored.value.erasures.iter().filter(is_ours).copied());
+            self.announce(fleet, &stored, &ordered).await?;
         }
         // Otherwise the same plan would be tried again at once.
         let unheard =
@@ -223,24 +225,37 @@ impl Repair {
 
     /// Tells the holders of a new record, and only then those that must erase. So at every moment the
     /// disks alone can say where the volume is. Orders that have been obeyed, or cannot be, leave the record.
+    ///
+    /// Only the erasures that the caller has just `ordered` are passed on. Anyone may have written the others, so
+    /// those disks offer their copies, which are then compared like any.
     pub(crate) async fn announce(
         &self,
         fleet: &Fleet,
         stored: &Versioned<VolumeRecord>,
+        ordered: &[Tenure],
     ) -> Result<()> {
         let record = &stored.value;
         let tell = |id: DiskId| async move {
-            let Some(found) = fleet.get(id).filter(|_| fleet.answers(id)) else { return Ok(id) };
-            within(CALL_TIME, self.connector.connect(found).follow(record.id)).await.map(|_| id)
+            let Some(found) = fleet.get(id).filter(|_| fleet.answers(id)) else { return Ok(()) };
+            let disk = self.connector.connect(found);
+            match ordered.iter().find(|it| it.disk == id) {
+                Some(order) => within(CALL_TIME, disk.erase(record.id, order.since)).await,
+                None => within(CALL_TIME, disk.follow(record.id)).await,
+            }
+            .map(drop)
         };
         try_join_all(record.holders.iter().map(|it| tell(it.disk))).await?;
-        // A disk that misses its order offers its copy when it returns, and is given another.
-        let settled = try_join_all(record.erasures.iter().map(|it| tell(it.disk))).await?;
-        if !settled.is_empty() {
-            self.swap(stored, VolumeRecord { erasures: Vec::new(), ..record.next(self.epoch) })
-                .await?;
+        if record.erasures.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        if !ordered.is_empty() {
+            self.needs.confirm_may_erase().await?;
+        }
+        // A disk that misses its order offers its copy when it returns, and is given another.
+        try_join_all(record.erasures.iter().map(|it| tell(it.disk))).await?;
+        self.swap(stored, VolumeRecord { erasures: Vec::new(), ..record.next(self.epoch) }).await?;
+        let others = record.erasures.iter().filter(|it| !ordered.contains(it));
+        try_join_all(others.map(|it| tell(it.disk))).await.map(drop)
     }
 }
 

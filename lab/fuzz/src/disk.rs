@@ -123,7 +123,7 @@ fn calls() -> Vec<Vec<u8>> {
             Request::Mend { volume, name },
             Request::List { volume, prefix: prefix.clone() },
             Request::Inventory { volume, prefix },
-            Request::Follow { volume },
+            Request::Follow { volume, erases: None },
             Request::Load { volume: Some(volume) },
         ];
         let of_places =

@@ -1,7 +1,8 @@
 //! How a holder obeys a volume's record (`models/volume.pml`, `disk_restore.pml` and `disk_return.pml`).
 //!
 //! Invariant (saved): a holder takes a write only if it has read the record since it started, and the
-//! record's seal waits for the writes under way. It erases only on an order that names its own stay. Where
+//! record's seal waits for the writes under way. It erases only on an order that names its own stay, and that
+//! a caller with the second key repeats: any node can write a record, and the store may be a clone. Where
 //! the record knows less than the disk, as after a restore, the disk tells it and erases nothing.
 
 use std::collections::BTreeMap;
@@ -16,7 +17,9 @@ use tokio::sync::{Mutex as Turn, RwLock};
 use super::mending::Sources;
 use super::objects::folder_of;
 use super::{Holder, Membership};
-use crate::{DiskRecord, DiskState, Error, Fill, Holding, Medium, Result, VolumeId, VolumeRecord};
+use crate::{
+    DiskRecord, DiskState, Error, Fill, Generation, Holding, Medium, Result, VolumeId, VolumeRecord,
+};
 
 const RECORDS: &str = "records/";
 const AT_ONCE: usize = 8;
@@ -25,7 +28,7 @@ const AT_ONCE: usize = 8;
 #[derive(Default)]
 pub(super) struct Volume {
     /// The latest record that named this disk, as it is on the medium. After an erasure it stays, so
-    /// that no older record can make the disk a holder again.
+    /// that no older record can make the disk a holder again. It orders this disk to erase only if a caller has too.
     pub(super) record: Mutex<Option<VolumeRecord>>,
     /// Whether the record has been read since the server started.
     pub(super) is_followed: AtomicBool,
@@ -90,11 +93,15 @@ impl Holder {
     }
 
     pub(super) async fn follow(self: &Arc<Self>, id: VolumeId) -> Result<VolumeRecord> {
-        self.change(move |holder| async move { holder.obey(id).await }).await
+        self.change(move |holder| async move { holder.obey(id, None).await }).await
     }
 
-    /// Like [`Self::follow`], within a change.
-    pub(super) async fn obey(&self, id: VolumeId) -> Result<VolumeRecord> {
+    /// Like [`Self::follow`], within a change. The caller may want the copy of the stay that it `erases` gone.
+    pub(super) async fn obey(
+        &self,
+        id: VolumeId,
+        erases: Option<Generation>,
+    ) -> Result<VolumeRecord> {
         let volume = self.volume(id);
         let _turn = volume.following.lock().await;
         // Those who have waited must not each wait again for a metadata store that has been replaced.
@@ -108,12 +115,15 @@ impl Holder {
         let is_named = record.disks().any(|disk| disk == self.id);
         // Having nothing and being unnamed, it only has to stop calling itself a holder.
         let is_stale = held.as_ref().is_some_and(|it| it.erasure(self.id).is_none());
-        if held.as_ref() != Some(&record) && (is_named || is_stale) {
+        let repeated = [erases, held.as_ref().and_then(|it| it.erasure(self.id))];
+        let mut kept = record.clone();
+        kept.erasures.retain(|it| it.disk != self.id || repeated.contains(&Some(it.since)));
+        if held.as_ref() != Some(&kept) && (is_named || is_stale) {
             let _alone = volume.steady.write().await;
             self.check_label().await?;
             let name = format!("{RECORDS}{id}");
-            self.medium.save(&name, &(membership.identity.store, &record)).await?;
-            *volume.record.lock() = Some(record.clone());
+            self.medium.save(&name, &(membership.identity.store, &kept)).await?;
+            *volume.record.lock() = Some(kept);
         }
         if volume.says(|it| it.erasure(self.id).is_some()) {
             self.erase(id).await?;

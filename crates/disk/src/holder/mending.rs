@@ -32,7 +32,7 @@ impl Holder {
         let (file, volume) = (file_of(id, name)?, self.volume(id));
         let is_held = || volume.says(|it| it.held_since(self.id).is_some());
         if !is_held() {
-            self.obey(id).await?;
+            self.obey(id, None).await?;
         }
         let mended = match frames::verify(&*self.medium.bucket, &file).await {
             _ if !is_held() => return Err(Error::NotHeld { volume: id }),
@@ -63,7 +63,7 @@ impl Holder {
         if let Some(known) = known.filter(|it| it.found_at.elapsed() < MEMORY) {
             return Ok(known);
         }
-        let (membership, record) = (self.membership()?, self.obey(id).await?);
+        let (membership, record) = (self.membership()?, self.obey(id, None).await?);
         // A spare may have the last copy, if its own source has been lost since.
         let others = record.disks().filter(|it| *it != self.id && record.held_since(*it).is_some());
         let keys = Vec::from_iter(others.map(DiskRecord::key));

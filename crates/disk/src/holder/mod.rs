@@ -181,7 +181,9 @@ impl Holder {
                 Reply::Done
             }
             Request::List { volume, prefix } => Reply::Listing(self.list(volume, &prefix).await?),
-            Request::Follow { volume } => Reply::Record(self.follow(volume).await?),
+            Request::Follow { volume, erases } => Reply::Record(
+                self.change(move |it| async move { it.obey(volume, erases).await }).await?,
+            ),
             Request::Mend { volume, name } => Reply::Mended(
                 self.change(move |it| async move { it.mend(volume, &name).await }).await?,
             ),

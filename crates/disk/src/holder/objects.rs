@@ -57,7 +57,7 @@ impl Holder {
         self.membership()?;
         let trusts_own_seal = fault::planted("BUG_TRUST_OWN_SEAL") && volume.says(|_| true);
         if !volume.is_followed.load(SeqCst) && !trusts_own_seal {
-            self.obey(id).await?;
+            self.obey(id, None).await?;
         }
         let _steady = volume.steady.read().await;
         if volume.says(|it| it.is_sealed) || volume.fill.lock().objects >= Fill::MAX_OBJECTS {

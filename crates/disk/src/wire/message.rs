@@ -92,7 +92,7 @@ pub(super) async fn receive_head<T: DeserializeOwned>(
     if checksum([fields[..3].as_flattened(), &head]) != of_head {
         return Err(malformed("a message was damaged on its way"));
     }
-    // An older node's `Put` ends before its last two fields.
+    // An older node's `Put` ends before its last two fields, and its `Follow` before its last.
     head.extend([0; 2]);
     let head =
         postcard::from_bytes(&head).map_err(|_| malformed("a message is of another release"))?;

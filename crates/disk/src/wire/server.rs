@@ -267,7 +267,9 @@ impl Server {
                     false => caller.wait_for(memory.take(bytes)).await?,
                 };
             }
-            Request::Delete { .. } if caller.rights != Rights::Delete => {
+            Request::Delete { .. } | Request::Follow { erases: Some(_), .. }
+                if caller.rights != Rights::Delete =>
+            {
                 return Err(Error::needs_delete_key());
             }
             _ => {}

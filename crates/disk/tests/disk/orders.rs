@@ -59,3 +59,21 @@ async fn a_disk_that_is_unnamed_or_has_a_stale_order_keeps_its_copy_and_offers_i
         assert_eq!(rig.disk(3).get(volume, "a", 0..9).await, Ok(content(5)));
     }
 }
+
+#[tokio::test]
+async fn an_order_in_the_record_erases_nothing_until_the_second_key_repeats_it() {
+    let rig = Rig::over_the_wire(server_settings(), client_settings()).await;
+    let volume = rig.volume().await;
+    rig.write(volume, "a", 5).await;
+    let stay = rig.write_erasure(volume, 0).await;
+    let gateway = WireConnector::new(ClientSettings { delete_key: None, ..client_settings() });
+    let refusal = gateway.unwrap().connect(&rig.record(0)).erase(volume, stay).await;
+    assert!(matches!(refusal, Err(Error::Denied { .. })));
+    rig.prove(0).await.unwrap();
+    rig.disk(0).follow(volume).await.unwrap();
+    rig.disk(0).erase(volume, Generation { number: 9, ..stay }).await.unwrap();
+    assert_eq!(rig.disk(0).get(volume, "a", 0..9).await, Ok(content(5)));
+
+    rig.disk(0).erase(volume, stay).await.unwrap();
+    assert_eq!(rig.disk(0).get(volume, "a", 0..9).await, Err(Error::NotHeld { volume }));
+}

@@ -164,13 +164,20 @@ impl Rig {
         .await;
     }
 
-    pub(crate) async fn order_erasure(&self, volume: VolumeId, number: usize) {
+    /// Only in the record. Returns the stay that it ends.
+    pub(crate) async fn write_erasure(&self, volume: VolumeId, number: usize) -> Generation {
         let disk = self.id(number);
+        let since = self.read(volume).await.held_since(disk).unwrap();
         self.change(volume, |it| {
-            let since = it.held_since(disk).unwrap();
             it.forget(disk);
             it.erasures.push(Tenure { disk, since });
         })
         .await;
+        since
+    }
+
+    pub(crate) async fn order_erasure(&self, volume: VolumeId, number: usize) {
+        let stay = self.write_erasure(volume, number).await;
+        self.disk(number).erase(volume, stay).await.unwrap();
     }
 }

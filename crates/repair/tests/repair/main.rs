@@ -1,6 +1,7 @@
 //! Repair, draining, evening out and scrubbing, on the real holders in virtual time.
 
 mod cluster;
+mod erasures;
 mod evidence;
 mod losses;
 mod operating;

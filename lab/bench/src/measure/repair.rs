@@ -296,7 +296,7 @@ impl Line for StandIn {
                 })
             }
             Request::Load { .. } => Reply::Load(Default::default()),
-            Request::Follow { volume } => Reply::Record(record(volume).await?),
+            Request::Follow { volume, .. } => Reply::Record(record(volume).await?),
             Request::List { volume, .. } => {
                 let count = if record(volume).await?.is_complete_on(id) { OBJECTS } else { 0 };
                 Reply::Listing(

@@ -212,7 +212,7 @@ impl Line for DiskLine {
             | Request::Mend { name, .. } => {
                 (Kind::Write(request.name(), b"disk"), format!("{} {name}", request.name()))
             }
-            Request::Follow { volume } => {
+            Request::Follow { volume, .. } => {
                 (Kind::Write("follow", b"disk"), format!("follow {volume}"))
             }
             _ => (Kind::Read(request.name(), b"disk"), request.name().to_owned()),
