@@ -194,6 +194,19 @@ impl Disk {
         self.keep_database()
     }
 
+    /// `etcdctl defrag` leaves the database to whoever ran it, and etcd would only panic.
+    pub(crate) fn check_writable(&self) -> Result<()> {
+        let database = self.etcd_data().join(DATABASE);
+        match File::options().read(true).write(true).open(&database) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                let (database, folder) = (database.display(), self.0.display());
+                let fix = format!("as root, run `chown -R --reference={folder} {folder}`");
+                Err(Error::io(format!("open {database} (if it is another user's: {fix})"))(error))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// etcd syncs its files, but not the folders that it makes for them. And the database's folder
     /// must be watched from etcd's first moment.
     pub(crate) fn prepare(&self) -> Result<()> {

@@ -13,6 +13,7 @@
 use futures::future;
 use tokio::time::sleep;
 
+use crate::channel::Channel;
 use crate::report::{Report, Stage};
 use crate::{Peer, RETRY_INTERVAL};
 
@@ -20,8 +21,8 @@ use crate::{Peer, RETRY_INTERVAL};
 const MAX_SILENCES: usize = 30;
 
 /// Returns the sum of the others' lots, once both show a mark.
-pub(crate) async fn wait_for_marks(group: &str, [one, other]: &[Peer; 2]) -> u64 {
-    let lot_of = async |peer| match Report::fetch(group, peer).await?.stage {
+pub(crate) async fn wait_for_marks(channel: &Channel, [one, other]: &[Peer; 2]) -> u64 {
+    let lot_of = async |peer| match Report::fetch(channel, peer).await?.stage {
         Stage::Marked(lot) | Stage::Founding(lot) => Some(lot),
         Stage::Unmarked => None,
     };
@@ -34,12 +35,12 @@ pub(crate) async fn wait_for_marks(group: &str, [one, other]: &[Peer; 2]) -> u64
 }
 
 /// Returns once neither of the others still needs to see our report, which ends when etcd starts.
-pub(crate) async fn wait_until_seen(group: &str, others: &[Peer; 2]) {
+pub(crate) async fn wait_until_seen(channel: &Channel, others: &[Peer; 2]) {
     let wait_for = async |other| {
         // A member that is only slow may still need our report, and could never found without it.
         let mut silences = 0;
         loop {
-            let report = Report::fetch_in_time(group, other).await;
+            let report = Report::fetch_in_time(channel, other).await;
             silences = if report.is_err() { silences + 1 } else { 0 };
             let stage = report.ok().flatten().map(|report| report.stage);
             if !(1..MAX_SILENCES).contains(&silences) && !matches!(stage, Some(Stage::Marked(_))) {
@@ -62,6 +63,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let others = ["b", "c"].map(|name| format!("{name}={url},{url}").parse().unwrap());
+        let channel = Channel::plain("group");
         let stay_silent = async {
             let mut connections = Vec::new();
             while connections.len() <= others.len() {
@@ -69,7 +71,7 @@ mod tests {
             }
         };
         tokio::select! {
-            () = wait_until_seen("group", &others) => panic!("silence was taken for a start"),
+            () = wait_until_seen(&channel, &others) => panic!("silence was taken for a start"),
             () = stay_silent => {}
         }
     }

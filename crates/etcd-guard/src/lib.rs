@@ -28,6 +28,7 @@
 mod addresses;
 mod approval;
 mod bolt;
+mod channel;
 mod comparison;
 mod crashes;
 mod daemon;
@@ -58,6 +59,7 @@ use tessera_runtime::fault;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
 
+use self::channel::Channel;
 use self::comparison::Standing;
 use self::crashes::CrashHistory;
 use self::daemon::{Cause, Daemon, Ending};
@@ -114,6 +116,8 @@ pub struct Guard {
     pub flags: Vec<String>,
     /// With it, clients and peers alike must show a certificate of this authority.
     pub tls: Option<EtcdTls>,
+    /// Whether it hears and answers other guards without TLS even so, as those of 0.4 need.
+    pub allows_plain_text: bool,
     /// A file to hold etcd's process id, from the moment when it votes and answers.
     pub pid_file: Option<PathBuf>,
 }
@@ -154,6 +158,7 @@ impl Guard {
     /// this on the main thread: etcd dies with the thread that started it.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
         let (membership, quota) = (Membership::new(self)?, Quota::from_flags(&self.flags)?);
+        self.disk.check_writable()?;
         RenameFilter::check_allowed().map_err(|cause| {
             Error::invalid(format!(
                 "the kernel refuses the seccomp filter that keeps a damaged database out of etcd \
@@ -235,7 +240,7 @@ impl Guard {
         refusals: u32,
     ) -> Result<(Daemon, Ground, Option<Origin>, Files)> {
         // Holding the member's own port also proves that it is stopped.
-        let reporter = Reporter::bind(&membership.me.peer).await?;
+        let reporter = Reporter::bind(Channel::of(self), &membership.me.peer).await?;
         let is_marked = self.disk.is_marked_new() && !self.disk.holds_a_member();
         let lot = if is_marked { self.disk.lot()? } else { 0 };
         let stage = if is_marked { Stage::Marked(lot) } else { Stage::Unmarked };
@@ -263,9 +268,9 @@ impl Guard {
         let lots = if let Ground::Founding(lots) = ground { Some(lots) } else { None };
         if lots.is_some() {
             report.stage = Stage::Founding(lot);
-            let others = membership.others();
+            let (channel, others) = (Channel::of(self), membership.others());
             tokio::select! {
-                () = founding::wait_until_seen(&self.group, &others) => {}
+                () = founding::wait_until_seen(&channel, &others) => {}
                 never = reporter.serve(&report) => match never {},
             }
         }
@@ -349,7 +354,9 @@ impl Guard {
         };
         let founding = async {
             let Stage::Marked(lot) = ours.stage else { return future::pending().await };
-            lot.wrapping_add(founding::wait_for_marks(&self.group, &membership.others()).await)
+            lot.wrapping_add(
+                founding::wait_for_marks(&Channel::of(self), &membership.others()).await,
+            )
         };
         tokio::select! {
             biased;
@@ -381,8 +388,8 @@ impl Guard {
 
     /// What the other members that are stopped say of themselves.
     async fn reports(&self, membership: &Membership) -> Vec<Report> {
-        let others = membership.others();
-        let reports = others.iter().map(|other| Report::fetch(&self.group, other));
+        let (channel, others) = (Channel::of(self), membership.others());
+        let reports = others.iter().map(|other| Report::fetch(&channel, other));
         future::join_all(reports).await.into_iter().flatten().collect()
     }
 

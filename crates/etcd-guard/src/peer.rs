@@ -25,7 +25,7 @@ impl FromStr for Peer {
 
     fn from_str(text: &str) -> Result<Self> {
         let url = |text: &str| {
-            let url: http::Uri = text.parse().ok()?;
+            let url: http::Uri = text.parse().ok().filter(|_| !text.contains('@'))?;
             Some(Url {
                 scheme: url.scheme_str()?.into(),
                 host: url.host()?.into(),
@@ -38,8 +38,15 @@ impl FromStr for Peer {
             Some(Self { name: name.into(), client: url(client)?, peer: url(peer)? })
         };
         parse().ok_or_else(|| {
-            Error::invalid("write a member as NAME=http://HOST:2379,http://HOST:2380")
+            Error::invalid("write a member as NAME=https://HOST:2379,https://HOST:2380")
         })
+    }
+}
+
+impl Peer {
+    /// Where its clients and its peers reach it.
+    pub fn urls(&self) -> [String; 2] {
+        [self.client.to_string(), self.peer.to_string()]
     }
 }
 
@@ -52,6 +59,11 @@ impl std::fmt::Display for Peer {
 impl Url {
     pub(crate) fn is_secure(&self) -> bool {
         self.scheme == "https"
+    }
+
+    /// Without the brackets of an IPv6 address.
+    pub(crate) fn bare_host(&self) -> &str {
+        self.host.trim_matches(['[', ']'])
     }
 
     pub(crate) fn address(&self) -> String {

@@ -137,6 +137,7 @@ mod tests {
             etcd: "false".into(),
             flags: Vec::new(),
             tls: None,
+            allows_plain_text: false,
             pid_file: None,
         };
         let refusal = guard.run(std::future::ready(())).await.unwrap_err();

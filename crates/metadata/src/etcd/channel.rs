@@ -79,6 +79,9 @@ impl Channel {
         latest: Arc<Mutex<Connection>>,
     ) -> Result<Self, BoxError> {
         let url: Uri = url.parse()?;
+        if url.authority().is_some_and(|it| it.as_str().contains('@')) {
+            return Err("a password is never sent to etcd; use `tls` with a certificate".into());
+        }
         let host = url.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
         let tls = match (url.scheme_str(), tls) {
             (Some("http"), None) => None,

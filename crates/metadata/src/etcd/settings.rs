@@ -28,9 +28,6 @@ pub struct EtcdSettings {
     #[serde(default)]
     pub bucketed_tables: Vec<String>,
     /// Needed for `https://` URLs.
-    // It keeps whoever reaches etcd's ports from reading and changing the metadata. It is off
-    // because only the operator has certificates. Set it, and the guards' too, unless that network
-    // is private. Its cost was not measured (journal/bugs/plain_peer_ports_pass_for_tls.md).
     pub tls: Option<EtcdTls>,
     /// Without one, a group is found only while one of its URLs leads to a member.
     #[serde(skip)]

@@ -14,15 +14,16 @@ use crate::drop_privileges::become_owner_of;
 use crate::exit::failure;
 use crate::node::{Engines, StopSignals, raise_file_limit, start_logging};
 use crate::output::Output;
-use crate::settings::Logging;
+use crate::settings::{Logging, PlainText};
 
 const EXAMPLES: &str = "\
 Examples:
   tessera etcd create --data /var/lib/tessera-etcd
   tessera etcd run --data /var/lib/tessera-etcd --group g0 --name a \\
-      --member a=http://10.0.0.1:2379,http://10.0.0.1:2380 \\
-      --member b=http://10.0.0.2:2379,http://10.0.0.2:2380 \\
-      --member c=http://10.0.0.3:2379,http://10.0.0.3:2380";
+      --tls-ca ca.pem --tls-certificate member.pem --tls-key member.key \\
+      --member a=https://10.0.0.1:2379,https://10.0.0.1:2380 \\
+      --member b=https://10.0.0.2:2379,https://10.0.0.2:2380 \\
+      --member c=https://10.0.0.3:2379,https://10.0.0.3:2380";
 
 /// Run etcd members so that an old or empty disk loses nothing, and add or retire groups
 #[derive(clap::Args)]
@@ -96,9 +97,6 @@ struct Run {
     #[arg(long, value_name = "FILE", default_value = "etcd")]
     etcd: PathBuf,
     /// The authority whose certificates clients and peers must show
-    // It keeps whoever reaches etcd's ports from reading and changing the metadata. It is off
-    // because only the operator has certificates. Set it unless that network is private. Its cost
-    // was not measured (journal/bugs/plain_peer_ports_pass_for_tls.md).
     #[arg(long, value_name = "FILE", requires_all = ["tls_certificate", "tls_key"])]
     tls_ca: Option<PathBuf>,
     /// This member's certificate, good for both serving and connecting
@@ -107,6 +105,8 @@ struct Run {
     /// The certificate's private key
     #[arg(long, value_name = "FILE", requires = "tls_ca")]
     tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    exposure: PlainText,
     /// A file to get etcd's process id, once the member votes and answers
     #[arg(long, value_name = "FILE")]
     pid_file: Option<PathBuf>,
@@ -146,6 +146,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         Verb::Run(run) => {
             let Run { data, group, name, members, etcd, pid_file, flags, logging, .. } = *run;
             start_logging(&logging)?;
+            run.exposure.check(members.iter().flat_map(Peer::urls))?;
             raise_file_limit();
             let (certificate, key) = (run.tls_certificate, run.tls_key);
             let tls = run.tls_ca.map(|ca| EtcdTls { ca, certificate, key });
@@ -157,6 +158,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
                 etcd,
                 flags,
                 tls,
+                allows_plain_text: run.exposure.plain_text,
                 pid_file,
             };
             guard.run(StopSignals::new()?.next()).await.map_err(failed)?;

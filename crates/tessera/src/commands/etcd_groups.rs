@@ -23,7 +23,7 @@ pub(super) enum Verb {
     ///
     /// Every node must be able to reach it. None needs new settings or a restart.
     #[command(
-        after_help = "Examples:\n  tessera etcd add-group http://10.0.1.1:2379 http://10.0.1.2:2379 http://10.0.1.3:2379"
+        after_help = "Examples:\n  tessera etcd add-group https://10.0.1.1:2379 https://10.0.1.2:2379 https://10.0.1.3:2379"
     )]
     AddGroup {
         /// The client URLs of its three members

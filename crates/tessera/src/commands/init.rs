@@ -14,7 +14,7 @@ Examples:
 
 /// Make an empty store, once, before its first node starts
 ///
-/// A node that has a configuration file or a legacy store makes none, since it cannot tell a first
+/// A node that has --data, a configuration file or a legacy store makes none, since it cannot tell a first
 /// start from a disk that is not mounted. It takes a node's settings, and fails if there is a store.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

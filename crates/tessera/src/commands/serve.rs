@@ -28,13 +28,14 @@ These are the usual settings. `tessera config --help` describes all of them.
 
 Examples:
   tessera serve
+  tessera init --data /var/lib/tessera
   tessera serve --data /var/lib/tessera --listen 0.0.0.0:8080
   TESSERA_LEGACY_TOKEN=... tessera serve --legacy https://old-hub.example.com
   tessera serve --config /etc/tessera.toml --roles worker";
 
 /// Run a node. With no settings, it is the whole store
 ///
-/// With a configuration file or a legacy store, `tessera init` must have made the store.
+/// With --data, a configuration file or a legacy store, `tessera init` must have made the store.
 ///
 /// It prints its addresses once it is ready. SIGTERM lets requests in progress finish; a second
 /// signal stops it at once, which loses nothing that was acknowledged.

@@ -83,6 +83,7 @@ async fn serve(settings: &DiskServer, output: Output) -> Result<()> {
     let connector: Arc<dyn Connector> = Arc::new(settings.access.connector()?);
     let etcd: Option<EtcdSettings> = file::section(settings.config.as_deref(), "etcd")?;
     etcd.iter().try_for_each(EtcdSettings::check)?;
+    settings.exposure.check(etcd.iter().flat_map(|it| it.groups.concat()))?;
     let tls = Tls::of(&settings.disk_tls_certificate, &settings.disk_tls_key)?;
     if tls.is_some() && settings.access.client()?.authorities.is_none() {
         return invalid("disk servers copy from each other, so with TLS they need --disk-ca too");
@@ -92,6 +93,9 @@ async fn serve(settings: &DiskServer, output: Output) -> Result<()> {
     Buffer::reserve(2 * settings.disk_memory).ok();
 
     let listener = bind(&settings.disk_listen, "--listen").await?;
+    if tls.is_none() {
+        settings.exposure.check([format!("tcp://{}", listener.local_addr()?)])?;
+    }
     let address = address(settings, listener.local_addr()?, tls.is_some())?;
     let bays = load_bays(settings, &address).await?;
     let tls = tls.map(|tls| Arc::new(move || tls.acceptor()) as Acceptor);
@@ -155,7 +159,10 @@ async fn load_bays(settings: &DiskServer, address: &str) -> Result<Vec<Arc<Bay>>
     let loaded = join_all(bays.iter().map(|bay| timeout(LOAD_TIME, bay.load()))).await;
     let failures = Vec::from_iter(loaded.into_iter().flatten().filter_map(Result::err));
     if failures.len() == bays.len() {
-        return Err(failure(ErrorKind::Invalid, failures[0].to_string()));
+        // A service manager starts it again unless a setting is wrong, and a disk may be mounted late.
+        let is_there = settings.disk.iter().all(|folder| folder.exists());
+        let kind = if is_there { ErrorKind::Invalid } else { ErrorKind::NotFound };
+        return Err(failure(kind, failures[0].to_string()));
     }
     failures.iter().for_each(|error| tracing::error!(%error, "a disk cannot be served yet"));
     Ok(bays)

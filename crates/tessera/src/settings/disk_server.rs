@@ -4,7 +4,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use super::{DEFAULT_DATA, DiskAccess, Logging};
+use super::{DEFAULT_DATA, DiskAccess, Logging, PlainText};
 use crate::units::{parse_bytes, parse_duration};
 
 #[derive(Clone, Debug, clap::Args)]
@@ -58,6 +58,8 @@ pub(crate) struct DiskServer {
     #[arg(long, env = "TESSERA_PARTITIONS", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     pub(crate) partitions: Option<u16>,
+    #[command(flatten)]
+    pub(crate) exposure: PlainText,
     #[command(flatten)]
     pub(crate) access: DiskAccess,
     #[command(flatten)]

@@ -11,6 +11,7 @@ mod logging;
 mod memory;
 mod migration;
 mod network;
+mod plain_text;
 mod repair;
 
 use std::os::unix::fs::PermissionsExt;
@@ -27,6 +28,7 @@ pub(crate) use self::limits::Limits;
 pub(crate) use self::logging::{LogFormat, Logging};
 pub(crate) use self::migration::Migration;
 pub(crate) use self::network::{Network, parse_url};
+pub(crate) use self::plain_text::PlainText;
 use crate::drop_privileges::at_named_path;
 use crate::exit::failure;
 
@@ -55,7 +57,7 @@ pub(crate) struct Settings {
     #[arg(long, env = "TESSERA_DATA", value_name = "DIR")]
     #[arg(default_value = default_of(DEFAULT_DATA, "/var/lib/tessera"))]
     pub(crate) data: PathBuf,
-    /// Stop if there is no store, whatever else is set [default: only with --config or a legacy store]
+    /// Stop if there is no store, whatever else is set [default: only with --data, --config or a legacy store]
     #[arg(long, env = "TESSERA_EXPECT_STORE", value_name = "BOOL")]
     #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
     pub(crate) expect_store: Option<bool>,
@@ -86,6 +88,8 @@ pub(crate) struct Settings {
     #[arg(long, env = "TESSERA_WRITE_CELLS", value_name = "NUMBERS", value_delimiter = ',')]
     pub(crate) write_cells: Vec<u16>,
     #[command(flatten)]
+    pub(crate) exposure: PlainText,
+    #[command(flatten)]
     pub(crate) network: Network,
     #[command(flatten)]
     pub(crate) limits: Limits,
@@ -101,6 +105,13 @@ pub(crate) struct Settings {
     pub(crate) migration: Migration,
     #[command(flatten)]
     pub(crate) logging: Logging,
+}
+
+impl Settings {
+    /// Whether `data` is other than the default, and so may lie on a disk of its own.
+    pub(crate) fn has_chosen_data(&self) -> bool {
+        self.data != Path::new(default_of(DEFAULT_DATA, "/var/lib/tessera"))
+    }
 }
 
 /// Hides every other setting from a command's help. They still work, and its own arguments stay.

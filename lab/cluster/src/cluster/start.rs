@@ -131,7 +131,10 @@ impl Cluster {
     pub(super) fn launch_tessera(&self, name: &str) -> Result<Launch> {
         let variables = self.plan.options.environment.iter();
         let kept = variables.filter(|(name, _)| std::env::var_os(name).is_none());
-        Ok(Launch::new(name, binary("tessera")?, self.log_file(name)).envs(kept))
+        // Namespaces and borrowed machines have networks of their own.
+        let is_exposed = self.plan.daemons.iter().any(|it| !it.address.ip().is_loopback());
+        let launch = Launch::new(name, binary("tessera")?, self.log_file(name));
+        Ok(launch.envs(is_exposed.then_some(("TESSERA_PLAIN_TEXT", "true"))).envs(kept))
     }
 
     async fn serves(&self, daemon: &Daemon) -> bool {

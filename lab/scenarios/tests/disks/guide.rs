@@ -12,7 +12,7 @@ const GUIDE: &str = include_str!("../../../../docs/start/cluster.md");
 const MACHINES: [&str; 4] = ["a", "b", "c", "d"];
 const PORTS: [u16; 5] = [2379, 2380, 7070, 8080, 8081];
 
-/// Four machines, as folders and ports of this one. They share `/etc/tessera`, which the page copies.
+/// Four machines, as folders and ports of this one.
 struct Machines {
     /// With the machine of each.
     daemons: Vec<(String, Process)>,
@@ -24,9 +24,8 @@ struct Machines {
 impl Machines {
     fn new() -> Result<Self> {
         let (folder, mut addresses) = (TempDir::new()?, BTreeMap::new());
-        std::fs::create_dir(folder.path().join("etc"))?;
         for machine in MACHINES {
-            for path in ["lib", "disk1", "disk2"] {
+            for path in ["etc", "lib", "disk1", "disk2"] {
                 std::fs::create_dir_all(folder.path().join(machine).join(path))?;
             }
             for port in PORTS {
@@ -43,7 +42,7 @@ impl Machines {
     /// Each command runs in its machine's folder.
     fn fill(&self, text: &str, machine: &str) -> String {
         let text = text.replace("$NAME", machine).replace("/mnt/", "").replace("/var/lib", "lib");
-        let text = text.replace("/etc/tessera", &self.path("etc").to_string_lossy());
+        let text = text.replace("/etc/tessera", "etc").replace("127.0.0.1:8081", "a.internal:8081");
         self.addresses.iter().fold(text, |text, (from, to)| text.replace(from, to))
     }
 
@@ -52,7 +51,9 @@ impl Machines {
         let folders = folders.iter().filter_map(|it| it.parent()).map(|it| it.display());
         let path = String::from_iter(folders.map(|it| format!("{it}:"))) + &std::env::var("PATH")?;
         let own = |port: u16| self.fill(&format!("$NAME.internal:{port}"), machine);
-        let script = format!("cd {:?}\n{}", self.path(machine), self.fill(script, machine));
+        let variables = "if [ -e etc/tessera.env ]; then set -a; . etc/tessera.env; set +a; fi";
+        let script =
+            format!("cd {:?}\n{variables}\n{}", self.path(machine), self.fill(script, machine));
         let log = self.path(&format!("{machine}-{}.log", self.daemons.len()));
         Ok(Launch::new(machine, "/bin/bash", log).args(["-ec", &script]).envs([
             ("PATH", path),
@@ -60,7 +61,6 @@ impl Machines {
             ("TESSERA_DISK_LISTEN", own(7070)),
             ("TESSERA_LISTEN", own(8080)),
             ("TESSERA_ADMIN_LISTEN", own(8081)),
-            ("TESSERA_ADMIN_URL", format!("http://{}", own(8081))),
         ]))
     }
 
@@ -91,7 +91,8 @@ async fn a_newcomer_gets_from_four_bare_machines_to_a_push_on_the_cluster() -> R
     let (mut machines, mut last) = (Machines::new()?, "");
     for block in section.context("no such heading")?.split("```").skip(1).step_by(2) {
         if let Some(settings) = block.strip_prefix("toml") {
-            std::fs::write(machines.path("etc/tessera.toml"), machines.fill(settings, ""))?;
+            std::fs::write(machines.path("a/etc/tessera.toml"), machines.fill(settings, ""))?;
+            machines.run("a", "for other in b c d; do cp -p etc/* ../$other/etc; done").await?;
             continue;
         }
         let named = block.lines().find_map(|it| it.strip_prefix("# On ")).context("on which?")?;
@@ -106,5 +107,43 @@ async fn a_newcomer_gets_from_four_bare_machines_to_a_push_on_the_cluster() -> R
     machines.daemons.retain(|(machine, _)| machine != "b");
     machines.run("a", &last.replace("step-1", "step-2")).await?;
     ensure!(machines.path("a/copy/step-2.bin").exists());
+    Ok(())
+}
+
+#[tokio::test]
+async fn plain_text_off_loopback_takes_a_setting() -> Result<()> {
+    let machines = Machines::new()?;
+    let settings = "objects = 'disks'\n[etcd]\ngroups = [['http://etcd.invalid:2379']]";
+    std::fs::write(machines.path("a/plain.toml"), settings)?;
+    let keys = "export TESSERA_DISK_KEY=0123456789abcdef TESSERA_DISK_DELETE_KEY=fedcba9876543210";
+    let members =
+        MACHINES.map(|it| format!("--member {it}=http://{it}.invalid:1,http://{it}.invalid:2"));
+    // Where the setting lets it pass, each ends at its next step.
+    for (command, next) in [
+        ("config --config plain.toml".to_owned(), "plain_text"),
+        ("disk serve --listen 0.0.0.0:0 --disk missing".to_owned(), "mount the disk"),
+        (format!("etcd run --data e --group g --name a {}", members.join(" ")), "three members"),
+    ] {
+        for (setting, expected) in [("", "has no TLS"), ("TESSERA_PLAIN_TEXT=true", next)] {
+            let script = format!("{keys}\n{setting} tessera {command}");
+            std::fs::write(machines.path("a-0.log"), "")?;
+            let mut shell = machines.shell("a", &script)?.spawn()?;
+            eventually(&script, async || Ok(!shell.is_running())).await?;
+            ensure!(shell.log().contains(expected), "{script}\n{}", shell.log());
+        }
+    }
+    Ok(())
+}
+
+/// The units start a server again unless it has exited with 2.
+#[tokio::test]
+async fn a_disk_server_whose_disk_is_mounted_late_is_started_again() -> Result<()> {
+    let machines = Machines::new()?;
+    let keys = "TESSERA_DISK_KEY=0123456789abcdef TESSERA_DISK_DELETE_KEY=fedcba9876543210";
+    let script = format!("{keys} tessera disk serve --disk /mnt/disk1/tessera");
+    ensure!(machines.shell("a", &script)?.spawn()?.wait().await?.code() == Some(3));
+    let unit = include_str!("../../../../deploy/systemd/tessera-disk.service");
+    ensure!(unit.contains("\nRestartPreventExitStatus=2\n"));
+    ensure!(unit.contains("\nStartLimitIntervalSec=0\n"));
     Ok(())
 }

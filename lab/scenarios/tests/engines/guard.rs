@@ -311,3 +311,39 @@ async fn a_member_can_restart_while_another_is_being_filled() -> Result<()> {
     assert!(notebook.has("acknowledged").await?);
     Ok(())
 }
+
+/// To anyone but root this shows nothing.
+#[test]
+fn a_database_that_root_has_defragmented_is_named() -> Result<()> {
+    use std::os::unix::fs::{PermissionsExt, chown};
+    let folder = TempDir::new()?;
+    let database = folder.path().join("etcd/member/snap/db");
+    fs::create_dir_all(folder.path().join("etcd/member/snap"))?;
+    fs::write(&database, "")?;
+    fs::set_permissions(&database, fs::Permissions::from_mode(0o600))?;
+    if chown(folder.path(), Some(4321), None).is_err() {
+        return Ok(());
+    }
+    let members =
+        ["a", "b", "c"].map(|it| format!("--member={it}=http://127.0.0.1:0,http://127.0.0.1:0"));
+    let mut guard = Command::new("timeout");
+    guard.arg("60").arg(binary("tessera")?).args(["etcd", "run", "--group=g", "--name=a"]);
+    let output = guard.arg("--data").arg(folder.path()).args(members).output()?;
+    assert!(String::from_utf8(output.stderr)?.contains("chown -R"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_password_for_etcd_is_refused_in_words() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let mut settings = cluster.etcd_config();
+    crate::etcdctl(&settings.groups[0], &["user", "add", "root:secret"])?;
+    crate::etcdctl(&settings.groups[0], &["auth", "enable"])?;
+    let refusal = Notebook::open(&cluster).await.err().map(|it| it.to_string());
+    assert!(refusal.as_ref().is_some_and(|it| it.contains("auth disable")), "{refusal:?}");
+
+    settings.groups[0][0] = settings.groups[0][0].replace("//", "//root:secret@");
+    let refusal = settings.check().unwrap_err().to_string();
+    assert!(refusal.contains("password") && !refusal.contains("secret"), "{refusal}");
+    Ok(())
+}

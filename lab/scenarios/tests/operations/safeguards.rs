@@ -105,12 +105,15 @@ async fn a_node_with_a_legacy_store_or_a_file_serves_only_a_store_that_init_has_
 #[tokio::test]
 async fn a_node_that_expects_a_store_makes_none_on_an_empty_disk() -> Result<()> {
     let mount_point = tempfile::tempdir()?;
-    let mut serve = Command::new(binary("tessera")?);
-    serve.args(["serve", "--expect-store", "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0"]);
-    let output = serve.arg("--data").arg(mount_point.path()).kill_on_drop(true).output().await?;
-    let said = String::from_utf8(output.stderr)?;
-    ensure!(output.status.code() == Some(3) && said.contains("there is no store"), "{said}");
-    assert_eq!(mount_point.path().read_dir()?.count(), 0);
+    for flag in ["--expect-store", "--data=."] {
+        let mut serve = Command::new(binary("tessera")?);
+        serve.args(["serve", flag, "--listen=127.0.0.1:0", "--admin-listen=127.0.0.1:0"]);
+        let ending = serve.current_dir(mount_point.path()).kill_on_drop(true).output();
+        let output = tokio::time::timeout(Duration::from_secs(60), ending).await??;
+        let said = String::from_utf8(output.stderr)?;
+        ensure!(output.status.code() == Some(3) && said.contains("there is no store"), "{said}");
+        assert_eq!(mount_point.path().read_dir()?.count(), 0);
+    }
 
     let first = Node::start().await?;
     Node::options().beside(&first).args(&["--expect-store"]).start().await.map(drop)
