@@ -85,7 +85,7 @@ Sixteen writers kept a group busy, while another gateway's link to it added 0 to
 | Without it | 0.8 s | 3.3 s | 0 |
 
 It was the second time that the door had held honest requests, and under a real overload it had stopped helping. So it is now [a trial](trials/door-for-congested-groups.patch), which applies to the commit that removed it.
-The figures above, and those of 500 machines, were taken with it. We did not repeat them. The rests remain, and still slow such a gateway: see `uneven_link_slows_a_busy_groups_reads` among the known issues.
+The figures above, and those of 500 machines, were taken with it. We did not repeat them. The rests remain, and [have since got a sounder proof of lag](bugs/uneven_link_slows_a_busy_groups_reads.md).
 
 ## Wrong guesses
 

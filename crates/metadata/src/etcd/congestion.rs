@@ -72,9 +72,10 @@ pub(super) struct Round {
 }
 
 impl Congestion {
-    /// Notes that a member has shown the `later` revision, after another had shown the `earlier`.
-    pub(super) fn note_revisions(&self, earlier: i64, later: i64) {
-        if earlier.saturating_sub(later) > USUAL_GAP {
+    /// Notes that a member has `shown` a revision, to a read that was sent when another was `known`. Two answers to
+    /// one read would prove no lag, since an uneven way brings it to the members at different times.
+    pub(super) fn note_revisions(&self, known: i64, shown: i64) {
+        if known.saturating_sub(shown) > USUAL_GAP {
             *self.lagged_at.lock() = Some(Instant::now());
         }
     }
@@ -106,6 +107,11 @@ impl Congestion {
                 pause => Round { pause, ..calm },
             },
         });
+    }
+
+    #[cfg(test)]
+    pub(super) fn has_seen_lag(&self) -> bool {
+        self.lagged_at.lock().is_some()
     }
 
     pub(super) fn latest(&self) -> Option<Round> {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::pending;
@@ -15,15 +16,17 @@ use super::group::Group;
 use super::group_identity::Joined;
 use super::label::Label;
 use super::member::Member;
-use super::wire::{ResponseHeader, StatusResponse};
+use super::wire::{ResponseHeader, StatusResponse, TxnResponse};
 use super::{DEADLINE, grpc};
 
-/// It takes the member with id 0 for the leader, and never answers a transaction.
+/// It takes the member with id 0 for the leader, and answers a transaction only if it `shows` something.
 #[derive(Default)]
 pub(super) struct Fake {
     pub(super) id: u64,
     pub(super) term: u64,
     pub(super) is_frozen: bool,
+    /// The revision of its empty answers to transactions, and how long those take.
+    pub(super) shows: Option<(i64, Duration)>,
     pub(super) writes_to_socket: AtomicUsize,
     pub(super) log_entries: AtomicUsize,
 }
@@ -59,19 +62,22 @@ impl Fake {
         let header = Some(ResponseHeader {
             cluster_id: 1,
             member_id: self.id,
-            revision: 1,
+            revision: self.shows.map_or(1, |(revision, _)| revision),
             raft_term: self.term,
         });
         let is_status = request.uri().path().ends_with("Status");
         self.log_entries.fetch_add(usize::from(!is_status), Relaxed);
-        if self.is_frozen || !is_status {
-            pending::<()>().await;
-        }
-        let answer = grpc::encode(&StatusResponse {
-            header,
-            raft_term: self.term,
-            ..StatusResponse::default()
-        });
+        let answer = match self.shows {
+            _ if self.is_frozen => pending().await,
+            _ if is_status => {
+                grpc::encode(&StatusResponse { header, raft_term: self.term, ..Default::default() })
+            }
+            Some((_, delay)) => {
+                tokio::time::sleep(delay).await;
+                grpc::encode(&TxnResponse { header, succeeded: true, ..Default::default() })
+            }
+            None => pending().await,
+        };
         let mut stream = respond.send_response(Response::new(()), false).ok()?;
         stream.send_data(answer, false).ok()?;
         stream

@@ -101,6 +101,7 @@ impl Pairs {
             ask(members[place].clone(), place, request.clone(), revision)
         };
         let is_of_single_keys = reads.iter().all(|read| read.single_key().is_some());
+        let known = group.members.iter().map(|it| it.progress.revision()).max().unwrap_or(0);
         let awaits_third = self.late_at.lock().is_none();
         let may_audit = !awaits_third && group.strain().is_none();
         let audit = may_audit.then(|| self.audit.clone().try_acquire_owned().ok()).flatten();
@@ -135,7 +136,7 @@ impl Pairs {
             catching_up -= usize::from(was_behind);
             let Some(answer) = answer else { return Ok(None) };
             if !was_behind && first_answers.len() == 1 && is_of_single_keys {
-                group.congestion.note_revisions(first_answers[0].1, answer.revision);
+                group.congestion.note_revisions(known, answer.revision);
                 let way = &group.members[answer.place].progress.way;
                 group
                     .congestion
@@ -316,6 +317,7 @@ async fn hear_third<F: Future<Output = Reply>>(
 #[cfg(test)]
 mod tests {
     use super::super::answer::State;
+    use super::super::fake::{Fake, group_of};
     use super::super::roster::Roster;
     use super::*;
 
@@ -328,6 +330,22 @@ mod tests {
     fn members_at_different_revisions_are_a_pair_only_if_all_between_has_stamps() {
         assert!(is_pair(&answer(0, 10, 7), &answer(1, 12, 9), 0));
         assert!(!is_pair(&answer(0, 10, 7), &answer(1, 12, 8), 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn answers_that_only_come_at_different_times_show_no_lag() {
+        let mut members = Vec::new();
+        // The read reaches the second early, but its answer is long on the way.
+        for (id, revision, ms) in [(0, 150, 100), (1, 100, 200), (2, 100, 300)] {
+            let shows = Some((revision, Duration::from_millis(ms)));
+            members.push(Arc::new(Fake { id, shows, ..Fake::default() }).member().await);
+        }
+        let (group, pairs) = (group_of(members), Pairs::default());
+        pairs.spare.store(2, Relaxed);
+        for has_lagged in [false, true] {
+            let _no_pair = timeout(Duration::from_secs(1), pairs.read(&group, &[])).await;
+            assert_eq!(group.congestion.has_seen_lag(), has_lagged);
+        }
     }
 
     #[test]

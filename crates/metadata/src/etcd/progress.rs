@@ -99,6 +99,11 @@ impl Progress {
         });
     }
 
+    /// That of its latest answer.
+    pub(super) fn revision(&self) -> i64 {
+        self.shown().revision
+    }
+
     /// Notes that the member lacks `revision`, whatever it has shown before.
     pub(super) fn note_lack_of(&self, revision: i64) {
         self.latest.send_modify(|shown| shown.revision = shown.revision.min(revision - 1));
