@@ -234,6 +234,13 @@ impl PlacesBucket {
         join_all(asked).await.into_iter().take(disks.len()).all(|is_open| is_open)
     }
 
+    /// Whether a disk's shelf answers that it cannot work, as when its folder is rotten. It tells the disk nothing.
+    pub async fn has_failed(&self, disk: &Member) -> bool {
+        let nothing = View { list: None, proposal: None, floor: 0 };
+        let answer = self.call(&nothing, disk, Call::Describe).await;
+        matches!(answer, Err(Failure::Error(Error::Unavailable { .. })))
+    }
+
     pub(crate) fn view(&self) -> View {
         let known = self.0.known.lock();
         View { list: known.list.clone(), proposal: None, floor: known.floor }

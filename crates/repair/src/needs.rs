@@ -1,7 +1,7 @@
 //! Whether the store still has a use for an object, which decides what a repair may leave behind.
 
 use tessera_disk::Result;
-use tessera_objects::{ObjectKey, TEMPORARY};
+use tessera_objects::{ObjectKey, TEMPORARY, volume_in};
 use tessera_store::{Intent, PackRecord, Store, Trashed};
 
 /// What the store has of an object.
@@ -34,7 +34,8 @@ pub trait Needs: Send + Sync + 'static {
 impl Needs for Store {
     async fn need_of(&self, name: &str) -> Result<Need> {
         // A collection that has lost its marks stops, and the next one makes new ones.
-        if name.starts_with(TEMPORARY) {
+        // Every object in a volume names that, so any other file is somebody else's.
+        if name.starts_with(TEMPORARY) || volume_in(name).is_none() {
             return Ok(Need::None);
         }
         let (metadata, objects) = (self.metadata(), self.objects());

@@ -66,7 +66,7 @@ pub struct DiskPlaces {
     places: PlacesBucket,
 }
 
-/// Since when each place has failed to answer, or to prove its age.
+/// Since when each place has failed to answer, to prove its age, or to read its shelf.
 type Absences = BTreeMap<DiskId, Instant>;
 
 #[tessera_runtime::boxed]
@@ -258,9 +258,15 @@ impl DiskPlaces {
         stream::iter(calls).buffer_unordered(DISKS_AT_ONCE).boxed().count().await;
     }
 
-    async fn is_proved(&self, disk: &DiskRecord) -> bool {
-        let connector = &*self.directory.addresses.connector;
-        describe(connector, disk, PROBE_PATIENCE).await.is_ok_and(|it| it.is_proved)
+    /// Whether a disk has proved its age, and its shelf works. A slow shelf may only be reading its index.
+    async fn can_serve(&self, disk: &DiskRecord) -> bool {
+        let (connector, member) = (&*self.directory.addresses.connector, member_of(disk));
+        self.directory.addresses.note(disk);
+        let (found, has_failed) = futures::join!(
+            describe(connector, disk, PROBE_PATIENCE),
+            timeout(PROBE_PATIENCE, self.places.has_failed(&member))
+        );
+        found.is_ok_and(|it| it.is_proved) && has_failed != Ok(true)
     }
 
     /// Says why there are no more than these `members`, by the example of one other disk.
@@ -291,8 +297,7 @@ impl DiskPlaces {
         let is_place =
             |disk: &&DiskRecord| published.as_ref().is_some_and(|it| it.has(&disk.id.to_string()));
         let places = Vec::from_iter(disks.iter().filter(is_place));
-        places.iter().for_each(|it| self.directory.addresses.note(it));
-        let proofs = join_all(Vec::from_iter(places.iter().map(|it| self.is_proved(it)))).await;
+        let proofs = join_all(Vec::from_iter(places.iter().map(|it| self.can_serve(it)))).await;
         let (mut up, since) = (Vec::new(), std::mem::take(absences));
         for (disk, is_proved) in places.into_iter().zip(proofs) {
             match is_proved {
@@ -365,7 +370,7 @@ impl DiskPlaces {
             let newcomers =
                 Vec::from_iter(fit.iter().copied().filter(|it| is_chosen(it) && !is_place(it)));
             let proofs =
-                join_all(Vec::from_iter(newcomers.iter().map(|it| self.is_proved(it)))).await;
+                join_all(Vec::from_iter(newcomers.iter().map(|it| self.can_serve(it)))).await;
             let away =
                 Vec::from_iter(newcomers.iter().zip(proofs).filter(|it| !it.1).map(|it| it.0.id));
             if away.is_empty() {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tessera_objects::Bucket;
 use tessera_objects::{Objects, TEMPORARY};
 use tessera_repair::{Condition, Order};
 use tessera_store::Store;
@@ -95,5 +96,25 @@ fn a_rotten_leftover_of_a_collection_raises_no_alarm_and_holds_up_no_drain() {
             (status.disks[0].state, status.totals.unmendable_copies),
             (Condition::Drained, 0)
         );
+    });
+}
+
+#[test]
+fn a_stray_file_neither_keeps_a_volume_short_nor_holds_its_drain_up() {
+    simulate(1, None, async {
+        let cluster = Cluster::of(4).await;
+        let volume = cluster.volume([0, 1, 2], "0a/0a-vol.1-", 2).await;
+        for stray in ["notes.txt", "old/a_b"] {
+            let file = format!("volumes/{}/{stray}", volume.id);
+            cluster.bucket(0).put(&file, "text".into()).await.unwrap();
+        }
+        let store = Store::new(cluster.metadata.clone(), Objects::in_memory(), Default::default());
+        cluster.repairer_for(Arc::new(store), AFTER);
+        sleep(2 * AFTER).await;
+        cluster.assert_whole().await;
+        cluster.order(Order::Drain { disks: vec!["m0".into()] }).await.unwrap();
+        sleep(2 * AFTER).await;
+        cluster.assert_whole().await;
+        assert_eq!(cluster.status().await.disks[0].state, Condition::Drained);
     });
 }
