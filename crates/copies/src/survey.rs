@@ -60,10 +60,12 @@ impl Copies {
         Ok(self.metadata().get(&key()).await?.map(|it| it.value.waiting).unwrap_or_default())
     }
 
-    /// It makes no call in a store that has never had a second copy or a drain.
+    /// It makes no call in a store of one cell that has never had a second copy or a drain.
     pub(crate) async fn keep_surveying(&self) {
         let mut layouts = self.objects().layouts();
-        layouts.wait_for(|layout| layout.has_copied()).await.map(drop).ok();
+        while !layouts.borrow_and_update().has_copied() && self.objects().cells().count() < 2 {
+            layouts.changed().await.expect("the handle has the sender");
+        }
         loop {
             sleep(INTERVAL.mul_f64(0.25 + random::<f64>() / 2.0)).await;
             if let Err(error) = self.survey_and_report().await {
@@ -103,6 +105,10 @@ impl Copies {
             return Ok(last.waiting);
         };
         if lease.write(&survey).await? {
+            for cell in survey.silent_since.keys().filter(|it| !last.silent_since.contains_key(it))
+            {
+                tracing::warn!(cell = cell.0, "a cell does not answer the survey");
+            }
             self.judge_cells(&survey, &answered).await?;
         }
         Ok(survey.waiting)
@@ -110,6 +116,9 @@ impl Copies {
 
     /// Counts them, and takes on those that are overdue.
     async fn find_waiting(&self) -> Result<Waiting> {
+        if !self.objects().layout().has_copied() {
+            return Ok(Waiting::default());
+        }
         let mut all = self.metadata().scan_table::<Wanted>().take(MOST_COUNTED);
         let mut waiting = Waiting::default();
         while let Some((_, wanted)) = all.try_next().await? {

@@ -65,9 +65,10 @@ pub trait Bucket: Send + Sync + 'static {
     /// It never misses an object that stands from its first poll to its last.
     fn list(&self, prefix: &str) -> BoxStream<'static, Result<(String, u64)>>;
 
-    /// Signs with the keys in `settings` from now on, if those name this bucket. Returns whether they are new.
-    fn reload_keys(&self, _settings: &S3Settings) -> Result<bool> {
-        Ok(false)
+    /// Signs with the keys in `settings` from now on, if those name this bucket. Returns whether they are new,
+    /// or `None` if they name another.
+    fn reload_keys(&self, _settings: &S3Settings) -> Option<Result<bool>> {
+        None
     }
 
     /// Whether its calls cross a network, so that one can hang while another would be answered.

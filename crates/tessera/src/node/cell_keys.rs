@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use tessera_objects::{Cell, NoDeleting, Objects};
 use tokio::time::sleep;
 
@@ -24,10 +24,18 @@ pub(super) async fn keep_reloading(settings: Settings, objects: Objects<NoDeleti
 
 fn reload(settings: &Settings, objects: &Objects<NoDeleting>) -> Result<()> {
     let mut outcome = Ok(());
-    for (Cell(cell), change) in objects.reload_keys(&file::cells(settings)?) {
-        match change {
-            Ok(()) => tracing::info!(cell, "reloaded a cell's keys"),
-            refused => outcome = refused.with_context(|| format!("cell {cell}")),
+    for section in file::cells(settings)?.iter().filter(|it| it.is_bucket()) {
+        match objects.reload_keys(section) {
+            Some((_, Ok(false))) => {}
+            Some((Cell(cell), Ok(true))) => tracing::info!(cell, "reloaded a cell's keys"),
+            Some((Cell(cell), Err(error))) => outcome = Err(error).context(format!("cell {cell}")),
+            None => {
+                outcome = outcome.and(Err(anyhow!(
+                    "no open cell has the `bucket` and `endpoint` of the section for {}; restart the \
+                     node before you revoke an old key",
+                    section.bucket
+                )));
+            }
         }
     }
     outcome

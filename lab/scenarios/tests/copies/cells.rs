@@ -115,6 +115,14 @@ async fn new_keys_in_the_settings_are_used_without_a_restart() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_node_says_that_it_keeps_the_keys_of_a_cell_whose_endpoint_was_edited() -> Result<()> {
+    let site = Site::start(1).await?;
+    let sections = site.sections().replace("127.0.0.1", "localhost");
+    site.config.rewrite(&(settings(&site.data) + &sections), &[])?;
+    eventually("it says so", async || Ok(site.node.process.log().contains("old keys"))).await
+}
+
+#[tokio::test]
 async fn a_bucket_in_another_region_stops_the_node_with_a_clear_error() -> Result<()> {
     for fault in [Fault::WrongRegion, Fault::Moved] {
         let cell = S3::start().await?;

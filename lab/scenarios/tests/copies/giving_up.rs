@@ -264,3 +264,18 @@ async fn a_cell_that_has_just_been_destroyed_is_given_up_once_a_check_has_named_
     let is_retired = async || Ok(site.layout().await?["cells"][0]["state"] == "retired");
     eventually("the cell is retired", is_retired).await
 }
+
+#[tokio::test]
+async fn a_long_dead_cell_is_given_up_whole_in_a_store_that_has_never_copied() -> Result<()> {
+    let site = Site::start(2).await?;
+    site.push_files(0..12).await?;
+    site.run(&["cell", "copies", "1", "--lost-after", "1s"]).await?;
+    site.cells[1].misbehave(|_| Some(Fault::Denied));
+    let is_noticed = async || Ok(site.node.process.log().contains("a cell does not answer"));
+    eventually("a survey has found it silent", is_noticed).await?;
+    eventually("the cell is retired", async || {
+        site.run(&["cell", "retire", "1", "--give-up", "--no-wait"]).await?;
+        Ok(site.layout().await?["cells"][1]["state"] == "retired")
+    })
+    .await
+}
