@@ -880,6 +880,7 @@ components:
         objection: { type: [string, "null"] }
         format_level: { type: integer }
         has_disk_key: { type: boolean }
+        disk_key_id: { type: [integer, "null"] }
         machine: { type: [string, "null"] }
         state: { type: string, enum: [live, draining, silent, unready] }
         started_at: { type: integer }

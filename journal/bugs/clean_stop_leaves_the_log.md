@@ -10,7 +10,7 @@
 
 **Test.** `a_node_that_stops_in_order_leaves_no_commit_in_its_log`.
 
-**What remains.** A node with embedded metadata and a key for disks has another cycle: the engine owns its witness, which owns the cell on the disks, which reads the engine.
-Its log then stays, as after a crash, unless a disk server closes the database after it.
+**A second cycle.** A node with embedded metadata and a key for disks has another: the engine owns its witness, which owns the cell on the disks, which reads the engine.
+So a node that stops now empties the log itself, whatever still holds the database open. The same test shows it.
 
 **Cost.** None.

@@ -90,6 +90,9 @@ pub struct Node {
     /// The machine whose disks it reads in preference, if downloads may be steered to it.
     #[serde(default, deserialize_with = "or_default")]
     pub machine: Option<String>,
+    /// Tells its key for the disks from others.
+    #[serde(default, deserialize_with = "or_default")]
+    pub disk_key_id: Option<u32>,
 }
 
 /// Reads a field that a heartbeat may end before.
@@ -125,6 +128,7 @@ impl Node {
             format_level: FormatLevel::NEWEST,
             has_disk_key: false,
             machine: None,
+            disk_key_id: None,
         }
     }
 

@@ -105,11 +105,11 @@ impl Daemon {
         guard.disk.prepare()?;
         let cannot_run = || Error::io(format!("run {}", guard.etcd.display()));
         let version = Command::new(&guard.etcd).arg("--version").kill_on_drop(true).output().await;
-        let version = version.map_err(cannot_run())?.stdout;
+        let release = release_in(&String::from_utf8_lossy(&version.map_err(cannot_run())?.stdout));
         let mut command = Command::new(&guard.etcd);
         command.args(flags(guard, membership, lots)?).args(TUNING);
-        command.args(flags_of_release(&String::from_utf8_lossy(&version))).args(&guard.flags);
-        command.arg(Quota::from_flags(&guard.flags)?.etcd_flag());
+        command.args(flags_of_release(&release)).args(&guard.flags);
+        command.arg(Quota::from_flags(&guard.flags)?.etcd_flag(&release));
         command.stdin(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
         let before_exec = || Ok(set_parent_process_death_signal(Some(Signal::KILL))?);
         #[allow(unsafe_code, reason = "only the child can act before etcd runs")]
@@ -172,13 +172,17 @@ impl Daemon {
     }
 }
 
-/// For the etcd that says this of its `version`. From 3.7 on, it has no experimental flags.
-fn flags_of_release(version: &str) -> Vec<String> {
-    let numbers =
-        version.split(|it: char| !it.is_ascii_digit()).filter_map(|it| it.parse::<u32>().ok());
-    let prefix = if numbers.clone().take(2).ge([3, 7]) { "" } else { "experimental-" };
+/// The numbers of the release of an etcd that says this of its `version`.
+fn release_in(version: &str) -> Vec<u32> {
+    let words = version.split(|it: char| !it.is_ascii_digit());
+    words.filter_map(|it| it.parse().ok()).take(3).collect()
+}
+
+/// From 3.7 on, etcd has no experimental flags.
+fn flags_of_release(release: &[u32]) -> Vec<String> {
+    let prefix = if release >= [3, 7].as_slice() { "" } else { "experimental-" };
     let mut flags = vec![format!("--{prefix}compaction-batch-limit={COMPACTION_BATCH_KEYS}")];
-    if numbers.take(3).ge([3, 4, 16]) {
+    if release >= [3, 4, 16].as_slice() {
         flags.push(format!("--{prefix}warning-apply-duration={SLOW_REQUEST}"));
     }
     flags
@@ -224,7 +228,9 @@ mod tests {
 
     #[test]
     fn each_release_gets_the_flags_by_names_that_it_knows() {
-        let flags = |number| flags_of_release(&format!("etcd Version: {number}\nGit SHA: 9f3\n"));
+        let flags = |number| {
+            flags_of_release(&release_in(&format!("etcd Version: {number}\nGit SHA: 9f3\n")))
+        };
         let limit = "--experimental-compaction-batch-limit=10000";
         assert_eq!(flags("3.4.15"), [limit]);
         for number in ["3.4.23", "3.5.0", "3.6.14"] {

@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tessera_metadata::etcd_member::{Member, mark_full};
+use tessera_metadata::etcd_member::{Member, OVERDRAFT_BYTES, mark_full};
 use tokio::time::{sleep, timeout};
 
 use crate::membership::{STEP_TIMEOUT, status};
@@ -31,9 +31,11 @@ impl Quota {
         bytes.map(Self).ok_or_else(|| Error::invalid(format!("give --{FLAG} a number above zero")))
     }
 
-    /// Gives etcd a quarter more, for the work that makes room.
-    pub(crate) fn etcd_flag(self) -> String {
-        format!("--{FLAG}={}", self.0.saturating_add(self.0 / 4))
+    /// Gives etcd a quarter more, for the work that makes room. That work goes on past the quota of etcd 3.4, but a
+    /// later `release` must have room for all of it, however small the group.
+    pub(crate) fn etcd_flag(self, release: &[u32]) -> String {
+        let least = if release >= [3, 5].as_slice() { 2 * OVERDRAFT_BYTES as i64 } else { 0 };
+        format!("--{FLAG}={}", self.0.saturating_add(least.max(self.0 / 4)))
     }
 
     /// Only the leader's guard sets the mark, because the members' databases differ in size.
@@ -57,6 +59,14 @@ mod tests {
 
     fn quota(flags: &str) -> Option<Quota> {
         Quota::from_flags(&Vec::from_iter(flags.split(' ').map(String::from))).ok()
+    }
+
+    #[test]
+    fn a_small_group_of_a_later_etcd_has_room_for_the_work_that_frees_it() {
+        let flag = |mib: i64| format!("--{FLAG}={}", mib << 20);
+        assert_eq!(Quota(100 << 20).etcd_flag(&[3, 5, 33]), flag(612));
+        assert_eq!(Quota(100 << 20).etcd_flag(&[3, 4, 23]), flag(125));
+        assert_eq!(Quota(8 << 30).etcd_flag(&[3, 6, 0]), flag(10 << 10));
     }
 
     #[test]

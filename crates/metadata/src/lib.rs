@@ -64,7 +64,7 @@ pub mod etcd_member {
     pub use crate::etcd::batches::MAX_TXN_OPERATIONS;
     pub use crate::etcd::checksums::{Pace, count_failures, count_failures_at, is_damaged};
     pub use crate::etcd::member::{Failure, Member};
-    pub use crate::etcd::quota::mark_full;
+    pub use crate::etcd::quota::{OVERDRAFT_BYTES, mark_full};
     pub use crate::etcd::roster::renew_roster;
     pub use crate::etcd::syncer::Syncer;
     pub use crate::etcd::wire;

@@ -73,11 +73,14 @@ async fn order(State(admin): State<Admin>, Json(order): Json<Order>) -> Result<J
 
 /// A bucket's keys travel with the layout, but that of the disks does not.
 async fn require_disk_keys(admin: &Admin) -> Result<()> {
-    let mut nodes = admin.nodes().await?;
-    nodes.retain(|it| it.state != NodeState::Silent && !it.has_disk_key);
+    let (mut nodes, ours) = (admin.nodes().await?, admin.this_node().disk_key_id);
+    let is_other = |id: Option<u32>| id.zip(ours).is_some_and(|(id, ours)| id != ours);
+    nodes.retain(|it| {
+        it.state != NodeState::Silent && (!it.has_disk_key || is_other(it.disk_key_id))
+    });
     let names = Vec::from_iter(nodes.into_iter().map(|it| it.name)).join(", ");
     let fix = format!(
-        "give TESSERA_DISK_KEY to {names} first, or no pack on the disks can be read there"
+        "give the same TESSERA_DISK_KEY to {names} first, or no pack on the disks can be read there"
     );
     names.is_empty().then_some(()).ok_or_else(|| Error::new(ErrorKind::Invalid, fix))
 }

@@ -71,6 +71,11 @@ impl Key {
         }
     }
 
+    /// Tells it from other keys, and is too short to tell anything of it.
+    pub fn id(&self) -> u32 {
+        u32::from_be_bytes(*self.sign("id", &[]).as_bytes().first_chunk().expect("it is longer"))
+    }
+
     /// Hashes are compared in constant time.
     fn sign(&self, purpose: &str, signed: &[u8]) -> Hash {
         blake3::keyed_hash(&self.0, &[purpose.as_bytes(), b"\0", signed].concat())

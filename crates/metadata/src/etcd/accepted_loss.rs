@@ -79,7 +79,8 @@ async fn list_forgotten_groups(
     let mut list = remembered.group_list(stored, first.founders)?;
     for (number, urls) in (count + 1..).zip(forgotten) {
         let place = first.place_of_added(number);
-        let (_, label) = identify_within(&settings.members(urls).await?, &place, DEADLINE).await?;
+        let (_, label) =
+            identify_within(settings, &settings.members(urls).await?, &place, DEADLINE).await?;
         let place = first.place_in(&label, number).unwrap_or(place);
         let listed = Listed { urls: urls.clone(), place, state: GroupState::Joining };
         settings.join(number, &listed, first.founders).await?;

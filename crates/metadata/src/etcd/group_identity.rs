@@ -20,6 +20,7 @@ use super::backoff::pause;
 use super::label::Label;
 use super::member::{Failure, Member};
 use super::runs::Run;
+use super::settings::EtcdSettings;
 use super::wire::{Compare, Relation, RequestOp, TxnRequest};
 use crate::{Error, FormatLevel, Result};
 
@@ -210,15 +211,17 @@ pub(super) fn unjudged(has_label: &[Compare], operations: Vec<RequestOp>) -> Txn
     }
 }
 
-/// The members' cluster id and label. A new group is first labelled with its `place` in the list of groups.
+/// The members' cluster id and label. A new group is first labelled with its `place` in the list of groups,
+/// if the `settings` allow that.
 pub(super) async fn identify_within(
+    settings: &EtcdSettings,
     members: &[Member],
     place: &str,
     deadline: Duration,
 ) -> Result<(u64, String)> {
     let (began, mut patience) = (Instant::now(), FIRST_PATIENCE);
     loop {
-        match identify(members, place, patience).await {
+        match identify(settings, members, place, patience).await {
             Err(Error::Unavailable { .. }) if began.elapsed() < deadline => {
                 sleep(pause(began, LEAST_PAUSE)).await
             }
@@ -229,10 +232,19 @@ pub(super) async fn identify_within(
 }
 
 /// The cluster id and the label that two members give, or that the only one does.
-async fn identify(members: &[Member], place: &str, patience: Duration) -> Result<(u64, String)> {
+async fn identify(
+    settings: &EtcdSettings,
+    members: &[Member],
+    place: &str,
+    patience: Duration,
+) -> Result<(u64, String)> {
     // A group that is full refuses any request with a put in it, so the first has none.
     let mut answers = labels(members, RequestOp::delete(NEVER_KEY), patience).await?;
     if answers.iter().all(|(_, label)| label.is_none()) {
+        if settings.joins_only {
+            let cause = format!("there is no store in {place} yet; `tessera init` makes one");
+            return Err(Error::Misconfigured { cause });
+        }
         answers = labels(members, Label::random(place).put(), patience).await?;
     }
     let (first, ids) = (answers[0].0, answers.iter().map(|(cluster_id, _)| *cluster_id));

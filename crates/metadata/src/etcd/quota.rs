@@ -21,8 +21,9 @@ use super::member::{Failure, Member};
 use super::wire::{RequestOp, TxnRequest};
 use crate::{Error, Result};
 
-/// It keeps a user who purges without end from filling the members' disks.
-const OVERDRAFT_BYTES: usize = 256 << 20;
+/// How much one process may write to a full group to make room. It keeps a user who purges without end from
+/// filling the members' disks.
+pub const OVERDRAFT_BYTES: usize = 256 << 20;
 /// The rest is left for a collection.
 const LOAN_BYTES: usize = OVERDRAFT_BYTES / 4;
 

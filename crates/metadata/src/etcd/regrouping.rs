@@ -104,7 +104,9 @@ impl Regrouping {
             return Err(no_room());
         }
         let members = groups.settings.members(&urls).await?;
-        let (_, label) = identify_within(&members, &place, PATIENCE).await.map_err(refusal_for)?;
+        let (_, label) = identify_within(&groups.settings, &members, &place, PATIENCE)
+            .await
+            .map_err(refusal_for)?;
         if let Some(known) = groups.live().iter().find(|it| it.group.joined.bears(&label)) {
             return match list.0.get(known.number() - 1).map(|it| it.state) {
                 Some(GroupState::Retiring) => Err(refusal(format!(

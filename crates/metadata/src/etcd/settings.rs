@@ -35,6 +35,9 @@ pub struct EtcdSettings {
     /// Where this node reaches its cells. Nothing else tells a store from a whole copy of it.
     #[serde(skip)]
     pub cell_addresses: Vec<String>,
+    /// Whether to leave a group that nobody has used as it is. To label it would shut older releases out.
+    #[serde(skip)]
+    pub joins_only: bool,
 }
 
 #[tessera_runtime::boxed]
@@ -86,7 +89,7 @@ impl EtcdSettings {
     /// The first group's label says how many groups the store began with.
     pub(super) async fn join_first(&self) -> Result<(Vec<Member>, Joined)> {
         let (members, named) = (self.members(&self.groups[0]).await?, self.groups.len());
-        let identity = identify_within(&members, &self.place(1, named), DEADLINE).await?;
+        let identity = identify_within(self, &members, &self.place(1, named), DEADLINE).await?;
         let stated = identity.1.strip_prefix("etcd group 1 of ");
         let stated = stated.and_then(|rest| rest.split([' ', ',']).next()?.parse().ok());
         let founders = stated.filter(|count| *count > 0).unwrap_or(named);
@@ -140,7 +143,7 @@ impl EtcdSettings {
         founders: usize,
     ) -> Result<(Vec<Member>, Joined)> {
         let members = self.members(self.groups.get(number - 1).unwrap_or(&listed.urls)).await?;
-        let identity = identify_within(&members, &listed.place, DEADLINE).await?;
+        let identity = identify_within(self, &members, &listed.place, DEADLINE).await?;
         Ok((members, Joined::new(identity, number, &listed.place, founders)?))
     }
 

@@ -104,6 +104,14 @@ impl Drop for SqliteEngine {
 }
 
 impl SqliteEngine {
+    /// Moves all commits out of the log of the database at `path`, where one flipped bit would lose all that follow it.
+    /// Closing the last connection does that too, but something may still hold one when a process ends.
+    pub fn empty_log(path: &Path) -> Result<()> {
+        let connection = connect(path).map_err(sqlite_error)?;
+        connection.busy_timeout(std::time::Duration::from_secs(1)).map_err(sqlite_error)?;
+        connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").map_err(sqlite_error)
+    }
+
     /// Opens the database at `path`, creating it and its folder if need be.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = std::path::absolute(path).map_err(io_error)?;

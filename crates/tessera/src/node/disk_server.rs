@@ -82,6 +82,7 @@ async fn serve(settings: &DiskServer, output: Output) -> Result<()> {
     let (key, delete_key) = settings.access.both_keys()?;
     let connector: Arc<dyn Connector> = Arc::new(settings.access.connector()?);
     let etcd: Option<EtcdSettings> = file::section(settings.config.as_deref(), "etcd")?;
+    let etcd = etcd.map(|it| EtcdSettings { joins_only: true, ..it });
     etcd.iter().try_for_each(EtcdSettings::check)?;
     settings.exposure.check(etcd.iter().flat_map(|it| it.groups.concat()))?;
     let tls = Tls::of(&settings.disk_tls_certificate, &settings.disk_tls_key)?;

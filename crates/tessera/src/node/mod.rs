@@ -95,11 +95,12 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
     let probes = probes.with_context(|| format!("cannot listen for UDP on {}", clients.address))?;
     let drain_delay =
         network.drain_delay.max(probes.as_ref().map_or(Duration::ZERO, |_| REDIRECT_TIME));
-    let has_disk_key = settings.disks.connector().is_ok();
+    let disk_key_id = settings.disks.client().ok().map(|it| it.key.id());
     let node = Node {
         machine: direct_url.as_ref().map(|_| own_disks::machine(settings)),
         direct_url,
-        has_disk_key,
+        has_disk_key: settings.disks.connector().is_ok(),
+        disk_key_id,
         ..Node::starting(name.clone(), settings.roles.clone(), gateway_url)
     };
     let stop = CancellationToken::new();
@@ -165,6 +166,7 @@ pub(crate) async fn run(settings: &Settings, output: Output) -> Result<()> {
         }
         background.shutdown().await;
         admin.leave().await;
+        engines.empty_log();
     };
     tokio::select! {
         () = drain => tracing::info!("stopped"),

@@ -212,12 +212,18 @@ async fn disks_are_not_added_while_a_node_lacks_their_key() -> Result<()> {
     let node = disks.node_with_keys().args(&config.arguments()).start().await?;
     let other = Node::options().data(disks.data.clone()).args(&config.arguments());
     let _other = other.args(&["--name", "keyless"]).start().await?;
+    let wrong = disks.node_with_keys().env("TESSERA_DISK_KEY", "the key of another store");
+    let _wrong = wrong.args(&config.arguments()).args(&["--name", "mistaken"]).start().await?;
     eventually("the nodes know of each other", async || {
-        Ok(node.operator.status().await?["nodes"].to_string().contains("keyless"))
+        let nodes = node.operator.status().await?["nodes"].to_string();
+        Ok(nodes.contains("keyless") && nodes.contains("mistaken"))
     })
     .await?;
     let refusal = add_cell(&node, "[[cells]]\ndisks = true").await.err().context("it was added")?;
-    ensure!(format!("{refusal:#}").contains("TESSERA_DISK_KEY to keyless"), "{refusal:#}");
+    ensure!(
+        format!("{refusal:#}").contains("TESSERA_DISK_KEY to keyless, mistaken"),
+        "{refusal:#}"
+    );
     Ok(())
 }
 

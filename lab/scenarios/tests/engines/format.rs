@@ -221,3 +221,14 @@ async fn verify_waits_for_the_last_older_node() -> Result<()> {
     })
     .await
 }
+
+#[tokio::test]
+async fn a_process_that_makes_no_store_leaves_an_empty_etcd_to_any_release() -> Result<()> {
+    let cluster = Cluster::temporary(ONE_ETCD_GROUP, Options::default()).await?;
+    let settings = tessera_metadata::EtcdSettings { joins_only: true, ..cluster.etcd_config() };
+    let refusal = EtcdEngine::connect(settings.clone()).await.err().context("it has joined")?;
+    ensure!(refusal.to_string().contains("tessera init"), "{refusal}");
+    ensure!(!etcdctl(&settings.groups[0], &["get", "--prefix", ""])?.contains("format level"));
+    Notebook::open(&cluster).await?;
+    Ok(EtcdEngine::connect(settings).await.map(drop)?)
+}

@@ -167,5 +167,10 @@ async fn a_node_that_stops_in_order_leaves_no_commit_in_its_log() -> Result<()> 
         assert!(node.process.terminate().await?.success());
         assert!(!log.exists());
     }
+    let disks = lab_cluster::DiskServers::start(0).await?;
+    let mut node = disks.node_with_keys().start().await?;
+    node.operator.create_token("ada").await?;
+    assert!(node.process.terminate().await?.success());
+    assert_eq!(node.data().join("metadata.sqlite-wal").metadata().map_or(0, |it| it.len()), 0);
     Ok(())
 }
