@@ -1,6 +1,9 @@
 /* A read that finds its repository sealed does not wait, if the legacy hub has shown it the head of
  * `main` that has been imported, and that branch can only have advanced
- * (hub-takeover/src/authority/forwarding_rule.rs). `switch.pml` has the rest of the switch.
+ * (hub-takeover/src/authority/sealed_reads.rs). `switch.pml` has the rest of the switch.
+ *
+ * Once a seal has been broken, the later ones are quiet: they switch only if they list what had been imported.
+ * A read that shows just that does not wait, whatever may have happened to the branch.
  *
  * Only git's forced push or a deletion takes a branch back to an earlier head. Any write may land
  * at any time after it was sent. The switch drops those that land after its listing.
@@ -16,6 +19,7 @@ byte rev;
 byte legacy, imported;    /* bit w: write w is on the branch there; a pass has imported it */
 bit marked;               /* git has reached the repository */
 bit deletionBegun;
+bit quiet;
 bit isPrivate, recorded;  /* its visibility there, and in our record */
 
 /* What only the assertion knows. */
@@ -45,11 +49,16 @@ proctype remake() {
 proctype hideAndShow() { isPrivate = 1; isPrivate = 0 }
 
 proctype read() {
-  byte got, under; bit isOther, gotPrivate;
+  byte got, under, seal; bit isOther, gotPrivate;
   atomic { got = legacy; gotPrivate = isPrivate; under = listedUnder;
            isOther = (under != 0 && (got != listed || gotPrivate != listedPrivate)) };
   if
   :: state == Converting
+  :: atomic { state == Sealed && quiet -> seal = rev };
+#ifndef BUG_ANY_HEAD_PASSES
+     end5: got == imported && gotPrivate == recorded;
+#endif
+     end6: rev == seal
   :: state == Sealed ->
 #ifndef BUG_ANY_HEAD_PASSES
      end1: got == imported;
@@ -71,9 +80,9 @@ proctype read() {
 
 /* Lists the branch and imports it, under a seal or not. */
 proctype worker(bit seals) {
-  byte seen, head; bit agrees;
+  byte seen, head; bit agrees, isQuiet;
   end: atomic { state == Converting -> recorded = isPrivate;
-                if :: seals -> state = Sealed; rev++ :: else fi; seen = rev };
+                if :: seals -> state = Sealed; rev++ :: else fi; seen = rev; isQuiet = seals && quiet };
   atomic {
     head = legacy; agrees = (isPrivate == recorded);
     if :: seals && rev == seen -> listed = head; listedPrivate = isPrivate; listedUnder = seen; shownOther = 0
@@ -81,11 +90,14 @@ proctype worker(bit seals) {
 #ifndef BUG_ANY_SETTING_SWITCHES
   end1: agrees;
 #endif
+#ifndef BUG_QUIET_SEAL_IMPORTS
+  end2: !isQuiet || head == imported;
+#endif
   atomic { if :: rev == seen -> imported = head :: else fi };
   atomic { if :: seals && rev == seen -> state = Switched; rev++ :: else fi }
 }
 
-proctype breakSeal() { end: atomic { state == Sealed -> state = Converting; rev++ } }
+proctype breakSeal() { end: atomic { state == Sealed -> state = Converting; quiet = 1; rev++ } }
 
 active proctype invariant() { end: atomic { state == Switched && shownOther -> assert(false) } }
 

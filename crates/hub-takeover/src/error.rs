@@ -30,6 +30,16 @@ pub enum Error {
         "the legacy hub's listing kept changing, so it may have skipped this repository's new name; try again"
     )]
     UnsteadyListing,
+    #[error("the repository is moving to new storage just now: try again")]
+    Switching,
+    #[error(
+        "its last writes took over {0} s to import, which is as long as others are held: pause some of its writers, or raise --seal-patience"
+    )]
+    OutrunByWrites(u64),
+    #[error(
+        "each attempt to switch it was called off, by a write that arrived late or by a read that could not be checked, such as `lfs-files`: pause those, or raise --seal-patience"
+    )]
+    AlwaysCalledOff,
     #[error("{0}")]
     BadWaiver(String),
     #[error("{0}")]
@@ -159,7 +169,8 @@ impl Error {
             Self::NotStarted | Self::Paused | Self::Superseded | Self::OutdatedRound => {
                 ErrorKind::Conflict
             }
-            Self::UnsteadyListing => ErrorKind::Retry,
+            Self::UnsteadyListing | Self::Switching => ErrorKind::Retry,
+            Self::OutrunByWrites(_) | Self::AlwaysCalledOff => ErrorKind::Conflict,
             Self::Blocked(_) | Self::StillNeeded(_) | Self::SuccessorHasNoCopy(_) => {
                 ErrorKind::Conflict
             }

@@ -86,6 +86,7 @@ pub use attachment::Attachment;
 pub use attachment::health::LegacyHealth;
 pub use attachment::orphaned_copies::OrphanedCopies;
 pub use authority::forwarding_rule::{Attempt, Condition, Forwarded};
+pub use authority::sealed_reads::Shown;
 pub use backfill::Backfill;
 pub use error::{Error, Result};
 pub use forward::answer_call;

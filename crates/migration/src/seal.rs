@@ -16,14 +16,12 @@ use tessera_catalog::{Authority, Catalog, Repository, RepositoryName, Repository
 use tessera_metadata::Metadata;
 use tessera_runtime::fault;
 use tessera_runtime::phase::{Phase, timed};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Error, Result};
 
-/// Patience doubles with each break this many times: to 8 s, since a client's HEAD allows 10.
-const MAX_DOUBLINGS: u32 = 3;
-/// A write is held for at most this many of the longest seals.
-const SEALS_IN_A_HOLD: u32 = 6;
+/// A write is held for at most this many times the patience with a seal, or this many seconds if that is more.
+const PATIENCES_IN_A_HOLD: u32 = 100;
 const SHORTEST_POLL: Duration = Duration::from_millis(2);
 const LONGEST_POLL: Duration = Duration::from_millis(50);
 
@@ -48,7 +46,7 @@ pub struct Seals {
 
 #[tessera_runtime::boxed]
 impl Seals {
-    /// `patience` is how long anyone waits for a repository's first seal before breaking it.
+    /// `patience` is how long anyone waits for a seal before breaking it.
     pub fn new(metadata: Metadata, catalog: Catalog, patience: Duration) -> Self {
         let wait_seconds = Histogram::new(exponential_buckets(1.0 / 256.0, 2.0, 13));
         Self { metadata, catalog, patience, broken: Counter::default(), wait_seconds }
@@ -112,7 +110,7 @@ impl Seals {
         let (name, began) = (&sealed.name, Instant::now());
         loop {
             let waited = began.elapsed();
-            if waited < self.patience_with(sealed) {
+            if waited < self.patience {
                 timed(Phase::Seal, sleep((waited / 8).clamp(SHORTEST_POLL, LONGEST_POLL))).await;
             } else if self.fall_back(sealed, 1).await? {
                 tracing::info!(repository = %name, ?waited, "broke a seal");
@@ -128,12 +126,13 @@ impl Seals {
 
     /// How long a write waits in all, if a worker holds the writes of a repository that [needs quiet](needs_quiet).
     pub fn longest_hold(&self) -> Duration {
-        self.patience * (SEALS_IN_A_HOLD << MAX_DOUBLINGS)
+        self.patience.max(Duration::from_secs(1)) * PATIENCES_IN_A_HOLD
     }
 
-    fn patience_with(&self, sealed: &Repository) -> Duration {
-        let Authority::Sealed { breaks, .. } = sealed.authority else { return Duration::ZERO };
-        self.patience * (1 << breaks.min(MAX_DOUBLINGS))
+    /// Whether a seal ends before anyone would break it.
+    pub async fn ends_soon(&self, sealed: &Repository) -> Result<bool> {
+        let outcome = timeout(self.patience / 2, self.outcome_of(sealed)).await;
+        Ok(outcome.ok().transpose()?.is_some())
     }
 
     /// Whether it was this call that ended the seal.
@@ -165,10 +164,13 @@ pub fn is_sealed(repository: &Repository) -> bool {
     matches!(repository.authority, Authority::Sealed { .. })
 }
 
-/// Whether its seals can get no more time. Each break would let in another write for the next seal to import,
-/// so its writes must also wait between seals.
+/// Whether a seal of it has been broken, so that an import under a seal would take too long. Its writes are then
+/// held while the last of them are imported, and it switches only by a *quiet* seal, which finds nothing new.
 pub fn needs_quiet(repository: &Repository) -> bool {
-    matches!(repository.authority, Authority::Legacy { breaks, .. } if breaks >= MAX_DOUBLINGS)
+    matches!(
+        repository.authority,
+        Authority::Legacy { breaks: 1.., .. } | Authority::Sealed { breaks: 1.., .. }
+    )
 }
 
 /// Whether there is a record, and it gives Tessera authority.

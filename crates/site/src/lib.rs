@@ -26,6 +26,7 @@ mod quota;
 mod reads;
 mod rename;
 mod route;
+mod shown;
 mod spaces;
 mod unnamed;
 mod writes;

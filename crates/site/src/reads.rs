@@ -1,19 +1,21 @@
 //! Requests that change no repository.
 //!
 //! Invariant (fresh): the hub is asked first. Its reply is sent only if the repository is unsealed after
-//! that, and has no blocked file. A reply of unknown length may be made as it goes, so it ends only after
+//! that or the switch must keep all that it shows, and has no blocked file. A reply of unknown length may be made as it goes, so it ends only after
 //! one more look. A fetch of git's that a switch overtakes is answered all the same.
 
+use std::future::ready;
+
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_LENGTH;
-use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tessera_gateway::{Error, refuse_passed_fetch};
 use tessera_http::Incoming;
 use tessera_hub::{Repository, hold};
-use tessera_hub_takeover::Content;
-use tessera_legacy::Error as LegacyError;
+use tessera_hub_takeover::{Content, Shown};
+use tessera_legacy::{Error as LegacyError, PassedReply};
 use tessera_runtime::fault;
 
 use crate::route::Action;
@@ -34,19 +36,24 @@ impl Visit {
         let request = self.onward(of.as_slice(), start.clone(), body).await?;
         let mut reply = self.send(request).await?;
         fault::gate("passed-after-read").await;
-        match self.check(of.as_ref(), reply.status, &reply.headers).await {
+        let is_judged_whole = match self.check(of.as_ref(), &start, &mut reply).await {
             Err(refusal) if self.route.is_git() && !self.head.method.is_safe() => {
                 return refuse_passed_fetch(refusal, start);
             }
             checked => checked?,
-        }
+        };
         reply = self.tie_urls(of.as_ref(), reply).await?;
-        if let Some(of) = of.filter(|_| !reply.headers.contains_key(CONTENT_LENGTH)) {
+        if let Some(of) =
+            of.filter(|_| !is_judged_whole && !reply.headers.contains_key(CONTENT_LENGTH))
+        {
             let (passing, hub) = (self.site.passing.clone(), self.site.hub.clone());
             // A pack has what its client has named by ids, which a switch does not change.
             let is_by_ids = !start.is_empty() && !self.ids.is_empty();
+            let shown = if is_by_ids { Shown::Nothing } else { Shown::Unknown };
+            let shown = self.route.is_git().then(|| ready(shown).boxed());
             let last_look = async move {
-                let mut counts = passing.still_counts(&of).await.map_err(LegacyError::unknown)?;
+                let counts = passing.still_counts(&of, shown).await;
+                let mut counts = counts.map_err(LegacyError::unknown)?;
                 if !counts && is_by_ids {
                     let now = hub.catalog().lookup(&of.name).await.map_err(LegacyError::unknown)?;
                     counts = now.is_some_and(|it| it.id == of.id && it.authority.is_switched());
@@ -58,13 +65,14 @@ impl Visit {
         self.relay(reply)
     }
 
+    /// Returns whether it has read the reply to its end.
     async fn check(
         &self,
         of: Option<&Repository>,
-        status: StatusCode,
-        headers: &HeaderMap,
-    ) -> Result<()> {
-        let passing = &self.site.passing;
+        request: &[u8],
+        reply: &mut PassedReply,
+    ) -> Result<bool> {
+        let (passing, status, headers) = (&self.site.passing, reply.status, &reply.headers);
         if of.is_none()
             && status.as_u16() < 400
             && self.follows_an_untied_url(headers)
@@ -85,11 +93,17 @@ impl Visit {
             self.require_nothing_withheld(of).await?;
         }
         self.note_use(of, status).await?;
-        match of {
-            Some(of) if !passing.still_counts(of).await.map_err(failed)? => {
-                Err(self.refusal_for_changed(of).await)
-            }
-            _ => Ok(()),
+        let Some(of) = of else { return Ok(false) };
+        let mut is_read = false;
+        let shown = async {
+            let shown = self.shown_by_git(of, request, reply).await;
+            is_read = matches!(shown, Shown::Refs(..));
+            shown
+        };
+        let shown = self.route.is_git().then(|| shown.boxed());
+        match passing.still_counts(of, shown).await.map_err(failed)? {
+            true => Ok(is_read),
+            false => Err(self.refusal_for_changed(of).await),
         }
     }
 

@@ -16,7 +16,7 @@
 //!
 //! Invariant (fresh): the legacy hub's answer to a read is used only if the repository was unsealed
 //! after it, or was only sealed and the answer is one that the switch must keep
-//! (`models/sealed_reads.pml`). Authority is never cached, and a write whose outcome is unknown is
+//! (`sealed_reads.rs`). Authority is never cached, and a write whose outcome is unknown is
 //! never sent again.
 
 use std::collections::BTreeSet;
@@ -28,7 +28,7 @@ use futures::future::try_join_all;
 use quick_cache::sync::Cache;
 use tessera_accounts::Accounts;
 use tessera_catalog::{
-    Catalog, CommitId, Error as CatalogError, RefName, Repository, RepositoryName,
+    Catalog, CommitId, DEFAULT_BRANCH, Error as CatalogError, RefName, Repository, RepositoryName,
 };
 use tessera_legacy::{self as legacy, Change, Credential, LegacyHub, NewCommit, Write};
 use tessera_metadata::{Effect, Metadata, Transaction};
@@ -41,12 +41,12 @@ use tokio::time::{Instant, sleep};
 use crate::authority::full_metadata::Unrecorded;
 use crate::authority::lasting_log;
 use crate::authority::pending_writes::{Note, PendingWrites};
+use crate::authority::sealed_reads::{SealedReads, Shown};
 use crate::authority::write_log::{LogEntry, WriteLog};
 use crate::import::Occasion;
 use crate::import::refs::RefRecords;
 use crate::names::NameRecords;
 use crate::names::lookups::Lookups;
-use crate::passed::Uses;
 use crate::recover::previous_incarnations::PreviousIncarnations;
 use crate::refs::RefChecks;
 use crate::report::metrics::Metrics;
@@ -114,7 +114,7 @@ pub(crate) struct ForwardingRule {
     pub(crate) write_log: Arc<WriteLog>,
     pub(crate) ref_checks: Arc<RefChecks>,
     pub(crate) names: Arc<NameRecords>,
-    pub(crate) uses: Arc<Uses>,
+    pub(crate) sealed_reads: Arc<SealedReads>,
 }
 
 #[tessera_runtime::boxed]
@@ -135,8 +135,7 @@ impl ForwardingRule {
 
     /// Lets `ask` put a question to the legacy hub, and returns its answer if that may be used.
     /// `complete` adds to the answer while that is being found out, and must not ask again.
-    /// `commit_shown` is the commit that an answer describes, if it was asked for as `main` or by its id,
-    /// and the answer rests on no other settings than those of the given record.
+    /// `shown` is all that an answer tells of the repository, beyond the settings of the given record.
     ///
     /// `seen` is the name's record, of any age if it is not a tombstone. `None` means that the
     /// catalog has the answer: the name is switched, or stands for nothing on either side.
@@ -146,7 +145,7 @@ impl ForwardingRule {
         mut seen: Option<Repository>,
         ask: impl Fn(Repository) -> F,
         complete: impl Fn(A) -> G,
-        commit_shown: impl Fn(&T, &Repository) -> Option<CommitId>,
+        shown: impl Fn(&T, &Repository) -> Vec<Shown>,
     ) -> Result<Option<T>> {
         if let Some(seen) = seen.clone().filter(|_| fault::planted("BUG_CACHED_AUTHORITY")) {
             return Ok(Some(complete(ask(seen).await).await));
@@ -182,9 +181,8 @@ impl ForwardingRule {
             let (answer, after) = tokio::join!(biased; complete(answer), self.catalog.lookup(name));
             seen = after?;
             if let Some(sealed) = seen.take_if(|now| is_sealed(now)) {
-                if let Some(shown) = commit_shown(&answer, &sealed).filter(|_| sealed.id == asked)
-                    && Box::pin(self.switch_keeps(&sealed, shown)).await?
-                {
+                let shown = shown(&answer, &sealed);
+                if sealed.id == asked && self.sealed_reads.switch_keeps(&sealed, &shown).await? {
                     self.metrics.forwarded_reads.inc();
                     return Ok(Some(answer));
                 }
@@ -202,32 +200,24 @@ impl ForwardingRule {
         Err(Error::Contended)
     }
 
-    /// Whether a read that has shown this commit cannot have seen a write which the switch drops.
-    /// Only a forced push or a deletion could have taken `main` back to its imported head, and either is
-    /// on record before it is sent.
-    async fn switch_keeps(&self, sealed: &Repository, shown: CommitId) -> Result<bool> {
-        let main = RefName::main();
-        let (imported, changes, git) = tokio::try_join!(biased;
-            self.ref_records.imported_ref(sealed.id, &main),
-            self.write_log.ref_changes(sealed.id, Some(&main)),
-            self.uses.is_used_by_git(sealed),
-        )?;
-        let only_advances = !git && changes.iter().all(|change| change.creates);
-        Ok(only_advances && imported.is_some_and(|head| head.commit == shown))
-    }
-
-    /// The records of names that the legacy hub has just listed. As after any read, a seal is waited
-    /// for, since the switch may drop a commit that the list shows.
+    /// The records of repositories that the legacy hub has just listed. As after any read, a seal is waited
+    /// for if the switch may drop something that the list shows.
     pub(crate) async fn records_after_listing(
         &self,
-        names: &[&RepositoryName],
+        listed: &[legacy::Repository],
     ) -> Result<Vec<Option<Repository>>> {
-        let keys: Vec<_> = names.iter().map(|name| self.catalog.name_key(name)).collect();
-        let found = names.iter().zip(self.metadata.get_many(&keys).await?);
-        let records = found.map(|(name, found)| async move {
-            match found.map(|found| Repository::read(name, found)) {
-                Some(found) if is_sealed(&found) => Ok(self.seals.outcome_of(&found).await?),
-                found => Ok(found),
+        let keys: Vec<_> = listed.iter().map(|it| self.catalog.name_key(&it.name)).collect();
+        let found = listed.iter().zip(self.metadata.get_many(&keys).await?);
+        let records = found.map(|(theirs, found)| async move {
+            let found = found.map(|found| Repository::read(&theirs.name, found));
+            let Some(sealed) = found.as_ref().filter(|it| is_sealed(it)) else { return Ok(found) };
+            let shown = [Shown::Revision(DEFAULT_BRANCH.to_owned(), theirs.commit)];
+            match sealed.authority.legacy_id() == Some(&theirs.id)
+                && self.names.has_settings_of(sealed, theirs)
+                && self.sealed_reads.switch_keeps(sealed, &shown).await?
+            {
+                true => Ok(found),
+                false => Ok(self.seals.outcome_of(sealed).await?),
             }
         });
         try_join_all(records).await
@@ -260,7 +250,7 @@ impl ForwardingRule {
                 patiently(|| self.pending_writes.await_tag(to, tag)).await?;
             }
             let (seen, mut entry) = tokio::try_join!(biased;
-                patiently(|| self.seals.settled(name).err_into()),
+                patiently(|| self.pending_writes.settled_for_write(name, began)),
                 patiently(|| self.write_log.log_entry(to, write)),
             )?;
             if is_switched(&seen) {
@@ -273,10 +263,6 @@ impl ForwardingRule {
                     None => return Err(CatalogError::RepositoryNotFound(name.clone()).into()),
                 }
             };
-            let until = began + self.seals.longest_hold();
-            if patiently(|| self.pending_writes.await_quiet(&seen, until)).await? {
-                continue;
-            }
             if let Write::DeleteRef(deleted) = write {
                 match self.commit_under(name, deleted).await {
                     Ok(commit) => entry.keep(commit),

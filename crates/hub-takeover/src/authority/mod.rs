@@ -5,4 +5,5 @@ pub(crate) mod full_metadata;
 pub(crate) mod lasting_log;
 pub(crate) mod missed_commits;
 pub(crate) mod pending_writes;
+pub(crate) mod sealed_reads;
 pub(crate) mod write_log;

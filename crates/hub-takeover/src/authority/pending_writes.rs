@@ -13,6 +13,7 @@
 //! transaction that deleted its note (`models/tags.pml`). A creation that may never be acknowledged offers
 //! its words too, but they never replace those of a creation that stands.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -21,7 +22,7 @@ use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_legacy::Write;
 use tessera_metadata::{Key, Metadata, Record, Transaction, Version, Versioned};
-use tessera_migration::{is_sealed, needs_quiet};
+use tessera_migration::{Seals, is_legacy, is_sealed, needs_quiet};
 use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::RepositoryId;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -30,10 +31,8 @@ use crate::Result;
 use crate::authority::write_log::LogEntry;
 use crate::keys::by_name;
 
-/// After this, a note is taken to be of a gateway that has died.
-const LIFETIME: Duration = Duration::from_secs(10);
-/// The longest time for which a worker holds writes back, unless it renews the hold.
-pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(25);
+/// After this, a note is taken to be of a node that has died.
+pub(crate) const NOTE_LIFETIME: Duration = Duration::from_secs(10);
 const PASSED: &str = "passed";
 const POLL: Duration = Duration::from_millis(10);
 
@@ -63,6 +62,7 @@ impl Note {
 pub(crate) struct PendingWrites {
     pub(crate) metadata: Metadata,
     pub(crate) catalog: Catalog,
+    pub(crate) seals: Arc<Seals>,
 }
 
 #[tessera_runtime::boxed]
@@ -72,7 +72,7 @@ impl PendingWrites {
         let key = by_name(&self.catalog, &of.name)
             .with(Sha256::of(format!("{} {tag}", of.id).as_bytes()).0);
         if let Some(note) = self.metadata.get(&key).await? {
-            self.await_note(&key, &note, Instant::now() + LIFETIME).await?;
+            self.await_note(&key, &note, Instant::now() + NOTE_LIFETIME).await?;
         }
         Ok(key)
     }
@@ -125,7 +125,7 @@ impl PendingWrites {
 
     async fn note(&self, key: Key<UnderWay>, mut transaction: Transaction) -> Result<Option<Note>> {
         transaction.require(&key, None);
-        transaction.put(&key, &UnderWay { until: Timestamp::now() + LIFETIME });
+        transaction.put(&key, &UnderWay { until: Timestamp::now() + NOTE_LIFETIME });
         Ok(self.metadata.commit(transaction).await?.version().map(|version| Note(key, version)))
     }
 
@@ -210,11 +210,11 @@ impl PendingWrites {
         self.await_all(by_name(&self.catalog, name).with(PASSED)).await
     }
 
-    /// A note the other way round: a worker writes it, and passed writes wait for it (`refs/marker.rs`).
+    /// A note the other way round: a worker writes it, and passed writes wait for it (`switch/hold.rs`).
     /// In a repository that [needs quiet](needs_quiet), all writes do.
     pub(crate) async fn hold_writes(&self, of: RepositoryId) -> Result<Option<Note>> {
         let (key, mut transaction) = (hold_key(of), Transaction::new(of.partition()));
-        transaction.put(&key, &UnderWay { until: Timestamp::now() + LONGEST_HOLD });
+        transaction.put(&key, &UnderWay { until: Timestamp::now() + NOTE_LIFETIME });
         Ok(self.metadata.commit(transaction).await?.version().map(|version| Note(key, version)))
     }
 
@@ -223,26 +223,38 @@ impl PendingWrites {
         &self,
         of: RepositoryId,
     ) -> Result<Option<impl Future<Output = Result<()>>>> {
-        let (key, deadline) = (hold_key(of), Instant::now() + LONGEST_HOLD);
+        let (key, deadline) = (hold_key(of), Instant::now() + NOTE_LIFETIME);
         let hold = self.metadata.get(&key).await?;
         Ok(hold.map(|hold| async move { self.await_note(&key, &hold, deadline).await }))
     }
 
-    /// Waits, but not past `until`, while a worker holds every write. Returns whether it has waited.
-    pub(crate) async fn await_quiet(&self, seen: &Repository, until: Instant) -> Result<bool> {
-        let mut has_waited = false;
-        while needs_quiet(seen)
-            && Instant::now() < until
-            && let Some(end) = self.end_of_hold(seen.id).await?
-        {
-            timeout_at(until, end).await.unwrap_or(Ok(()))?;
-            has_waited = true;
+    /// [`Seals::settled`] for a write that `began` then. While a worker holds every write, it waits for that
+    /// worker and breaks none of its seals, but only for [so long](Seals::longest_hold).
+    pub(crate) async fn settled_for_write(
+        &self,
+        name: &RepositoryName,
+        began: Instant,
+    ) -> Result<Option<Repository>> {
+        let until = began + self.seals.longest_hold();
+        let (mut found, mut has_met_seal) = (self.catalog.lookup(name).await?, false);
+        while let Some(seen) = found.as_ref().filter(|it| is_legacy(it)) {
+            if needs_quiet(seen)
+                && Instant::now() < until
+                && let Some(end) = self.end_of_hold(seen.id).await?
+            {
+                timeout_at(until, end).await.unwrap_or(Ok(()))?;
+                found = self.catalog.lookup(name).await?;
+            } else if is_sealed(seen) && !std::mem::replace(&mut has_met_seal, true) {
+                found = self.seals.outcome_of(seen).await?;
+            } else {
+                break;
+            }
         }
-        Ok(has_waited)
+        Ok(found)
     }
 
     async fn await_all(&self, prefix: Key<UnderWay>) -> Result<()> {
-        let deadline = Instant::now() + LIFETIME;
+        let deadline = Instant::now() + NOTE_LIFETIME;
         let notes: Vec<_> = self.metadata.scan_all(prefix).try_collect().await?;
         for (key, note) in notes {
             self.await_note(&key, &note, deadline).await?;

@@ -14,6 +14,7 @@ use tessera_store::FileId;
 use tokio::time::Instant;
 
 use super::{Forwarding, There};
+use crate::authority::sealed_reads::Shown;
 use crate::names::visibility::Given;
 use tessera_hub::Result;
 
@@ -48,6 +49,7 @@ impl Forwarding {
 
 impl There<'_> {
     async fn downloads(self, objects: &[Object]) -> Result<Option<Allowed>> {
+        self.saw(Shown::Nothing);
         // A hub may check its gate only for paths, and an empty request shows nothing.
         let is_hidden = self.repository.private && self.credential == Credential::Anonymous;
         if is_hidden || self.repository.gated || objects.is_empty() {

@@ -3,6 +3,7 @@
 use tessera_catalog::{DEFAULT_BRANCH, Error as CatalogError, RefName};
 
 use super::There;
+use crate::authority::sealed_reads::Shown;
 use tessera_hub::Result;
 
 #[tessera_runtime::boxed]
@@ -17,7 +18,9 @@ impl There<'_> {
             _ => {}
         }
         if let Some(stated) = self.legacy().default_branch(&self.repository.name).await? {
-            return Ok(RefName::Branch(stated));
+            let stated = RefName::Branch(stated);
+            self.saw(Shown::DefaultBranch(stated.clone()));
+            return Ok(stated);
         }
         // This comes after the listing, or a branch at the default's previous head could pass for it.
         let commit = self.revision(DEFAULT_BRANCH).await?.commit;

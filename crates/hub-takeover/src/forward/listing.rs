@@ -192,8 +192,7 @@ impl Forwarding {
         let mut omissions = Omissions::default();
 
         // The records are read after the list, as the forwarding rule requires.
-        let names: Vec<_> = theirs.iter().map(|it| &it.name).collect();
-        let records = list.migration.rule.records_after_listing(&names).await?;
+        let records = list.migration.rule.records_after_listing(&theirs).await?;
         for (theirs, record) in theirs.into_iter().zip(records) {
             let (last, is_private_there) = (theirs.name.clone(), theirs.private);
             let mut summary = summarise(theirs);

@@ -49,15 +49,18 @@ mod writes;
 use std::sync::Arc;
 
 use crate::Migration;
+use crate::authority::sealed_reads::Shown;
 use futures::FutureExt;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, Signer};
 use tessera_catalog::{
-    BlobId, Catalog, CommitId, Error as CatalogError, RefName, Repository, RepositoryName,
+    BlobId, Catalog, CommitId, Error as CatalogError, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
-use tessera_legacy::{Absent, Credential, LegacyHub};
+use tessera_legacy::{Absent, Credential, Error as LegacyError, LegacyHub};
 use tessera_metadata::Version;
+use tessera_migration::needs_quiet;
 use tessera_runtime::{Budget, ErrorKind, Loader};
 use tessera_store::{FileId, RepositoryId, Store};
 use tokio::time::Instant;
@@ -114,11 +117,25 @@ pub(crate) struct There<'a> {
     credential: Credential,
     /// A moment before any question was put.
     asked_at: Instant,
+    /// All that the hub's answers have told of the repository. Every question must add to it.
+    shown: Arc<Mutex<Vec<Shown>>>,
 }
 
 impl There<'_> {
     fn legacy(&self) -> &dyn LegacyHub {
         &**self.forwarding.migration.legacy()
+    }
+
+    fn saw(&self, shown: Shown) {
+        self.shown.lock().push(shown);
+    }
+
+    /// Notes the commit that the hub's `answer` gives for a revision, or that it gives none.
+    fn saw_revision(&self, revision: &str, answer: Result<Option<CommitId>, &LegacyError>) {
+        match answer {
+            Err(error) if error.absent() != Some(Absent::Revision) => self.saw(Shown::Unknown),
+            _ => self.saw(Shown::Revision(revision.to_owned(), answer.ok().flatten())),
+        }
     }
 }
 
@@ -161,15 +178,15 @@ impl Forwarding {
         request: Request<'a>,
         steps: (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
     ) -> Result<Option<T>> {
-        self.ask_about_commit(request, steps, |_, _| None).await
+        self.ask_about_settings(request, steps, |_, _| true).await
     }
 
-    /// The same, for a question that may not have to wait for a seal: see [`if_main_or_id`].
-    async fn ask_about_commit<'a, A, T, F: Future<Output = A>, G: Future<Output = Result<T>>>(
+    /// The same, for an answer that shows the repository's settings.
+    async fn ask_about_settings<'a, A, T, F: Future<Output = A>, G: Future<Output = Result<T>>>(
         &'a self,
         Request { hub, caller, name, mut seen, access }: Request<'a>,
         (question, complete): (impl Fn(There<'a>) -> F, impl Fn(A) -> G),
-        commit_shown: impl Fn(&T, &Repository) -> Option<CommitId>,
+        has_settings_of: impl Fn(&T, &Repository) -> bool,
     ) -> Result<Option<T>> {
         let caller = &hub.as_of_now_for(caller, Some((name, access))).await?;
         if access == Access::Write {
@@ -198,25 +215,36 @@ impl Forwarding {
             let private = repository.private.then(|| repository.clone());
             let is_another = own.as_ref().is_some_and(|own| own.id != repository.id);
             let credential = if is_another { Credential::Anonymous } else { credential.clone() };
+            let shown = Arc::<Mutex<_>>::default();
             question(There {
                 hub,
                 forwarding: self,
                 repository,
                 credential,
                 asked_at: Instant::now(),
+                shown: shown.clone(),
             })
-            .map(|answer| (private, answer))
+            .map(|answer| ((private, shown), answer))
         };
-        let complete = |(private, answer)| complete(answer).map(|answer| (private, answer));
-        let shown = |(_, answer): &(_, Result<T>), ours: &Repository| {
-            // The hub may have let an outsider in only by a setting that the switch drops.
-            let is_admitted = is_insider || !(ours.private || ours.gated);
-            commit_shown(answer.as_ref().ok()?, ours).filter(|_| is_admitted)
+        let complete = |(asked, answer)| complete(answer).map(|answer| (asked, answer));
+        let shown = |((_, shown), answer): &((_, Arc<Mutex<Vec<_>>>), Result<T>),
+                     ours: &Repository| {
+            // The hub may have let an outsider in only by a setting that the switch drops. But it lets
+            // guests into a private repository, and strangers into a gated one, whatever it is sent.
+            let is_guest = || !ours.private || matches!(credential, Credential::User(_));
+            let is_shut = !is_insider && (ours.private || ours.gated);
+            match answer {
+                Err(refusal) if is_shut && is_shut_out(refusal) => vec![Shown::Nothing],
+                _ if is_shut && !(needs_quiet(ours) && is_guest()) => Vec::new(),
+                Ok(answer) if has_settings_of(answer, ours) => shown.lock().clone(),
+                Err(error) if error.kind() == ErrorKind::NotFound => shown.lock().clone(),
+                Ok(_) | Err(_) => Vec::new(),
+            }
         };
         let answer =
             hold(|| self.migration.rule.read(name, seen.clone(), ask, complete, shown)).await;
         let answer = hub.conceal_lack_of_room(caller, name, answer).await?;
-        let Some((private, answer)) = answer else { return Ok(None) };
+        let Some(((private, _), answer)) = answer else { return Ok(None) };
         // Some errors arise before the hub has checked anybody's rights, such as that for a revision
         // which no URL can hold. They would show that the name exists. And a guest must be noted.
         let must_check = match (&answer, &credential) {
@@ -243,9 +271,10 @@ impl Forwarding {
     }
 }
 
-/// The commit that `revision` has meant, if the forwarding rule can vouch for that under a seal.
-fn if_main_or_id(revision: &str, commit: CommitId) -> Option<CommitId> {
-    (revision == RefName::main().short() || revision == commit.to_string()).then_some(commit)
+/// Whether the legacy hub has kept its caller out of the whole repository.
+fn is_shut_out(error: &Error) -> bool {
+    matches!(error, Error::Legacy(refusal)
+        if refusal.absent() == Some(Absent::Repository) || matches!(refusal.status(), Some(401 | 403)))
 }
 
 /// To someone who may not read it, a repository looks exactly as if it did not exist.

@@ -9,6 +9,7 @@ use tessera_chunking::Sha256;
 use tessera_legacy::{self as legacy, Folder, Object, StoredObject, all_commits, all_pages};
 
 use super::There;
+use crate::authority::sealed_reads::Shown;
 use tessera_hub::{LfsFile, Page, Result};
 
 const COMMITS_PER_PAGE: usize = 1000;
@@ -26,6 +27,7 @@ impl There<'_> {
         limit: usize,
         shown_to: Option<Digest>,
     ) -> Result<Page<LfsFile>> {
+        self.saw(Shown::Unknown);
         let shown_to = shown_to.filter(|_| self.repository.is_recorded());
         // They are read first, so that a commit which the hub's list has missed counts as a later one.
         let heads = if shown_to.is_some() { self.clone().refs().await? } else { Vec::new() };

@@ -47,6 +47,7 @@ impl There<'_> {
         let Some(commit) = self.fresh_commit(revision).await? else {
             return self.paths_info(revision, paths).await;
         };
+        self.saw_revision(revision, Ok(Some(commit)));
         let entries = self.paths_once_replicated(commit, paths).await?;
         let large = Vec::from_iter(entries.iter().filter_map(|entry| entry.file?.sha256));
         self.forwarding.confirm_if_purged(&self.repository, &large).await?;

@@ -32,6 +32,7 @@ use tokio::time::Instant;
 
 use super::trees::Listing;
 use super::{Forwarding, There};
+use crate::authority::sealed_reads::Shown;
 use crate::names::visibility::Given;
 
 /// A path as the legacy hub has resolved it for one caller.
@@ -126,6 +127,7 @@ impl<'a> There<'a> {
         let resolve = async {
             let resolved =
                 self.legacy().resolve(&self.credential, &self.repository.name, &asked, path).await;
+            self.saw_revision(revision, resolved.as_ref().map(|it| Some(it.commit)));
             resolved.inspect(|_| migration.note_round_trip(began.elapsed()))
         };
         let note = revision
@@ -192,7 +194,7 @@ impl<'a> There<'a> {
         if revision.is_empty() || revision_fits_a_url(revision) {
             return Ok(revision.into());
         }
-        let refs = self.legacy().refs(&self.credential, &self.repository.name).await?;
+        let refs = self.clone().refs().await?;
         let is_meant = |name: &RefName| name.short() == revision || name.to_string() == revision;
         let id = refs.into_iter().find_map(|(name, id)| is_meant(&name).then_some(id));
         Ok(id.ok_or_else(|| no_revision(revision))?.to_string().into())
@@ -359,7 +361,9 @@ impl<'a> There<'a> {
             paths.iter().map(|path| path.trim_end_matches('/').to_owned()).collect();
         let asked = self.for_a_url(revision).await?;
         let found =
-            self.legacy().paths(&self.credential, &self.repository.name, &asked, &paths).await?;
+            self.legacy().paths(&self.credential, &self.repository.name, &asked, &paths).await;
+        let found = found.inspect_err(|error| self.saw_revision(revision, Err(error)))?;
+        self.saw(Shown::Paths(revision.to_owned(), paths.clone(), found.clone()));
         self.note_served(revision, revision.parse().ok()).await;
         let found: BTreeMap<_, _> = found.iter().map(|entry| (&entry.path, entry)).collect();
         Ok(paths.iter().filter_map(|path| found.get(path).copied().cloned()).collect())
@@ -367,8 +371,11 @@ impl<'a> There<'a> {
 
     pub(super) async fn revision(&self, revision: &str) -> Result<legacy::Repository> {
         let (ours, asked) = (&self.repository, self.for_a_url(revision).await?);
-        let theirs = self.legacy().revision(&self.credential, &ours.name, &asked).await?;
+        let theirs = self.legacy().revision(&self.credential, &ours.name, &asked).await;
+        self.saw_revision(revision, theirs.as_ref().map(|it| it.commit));
+        let theirs = theirs?;
         if ours.authority.legacy_id() != Some(&theirs.id) {
+            self.saw(Shown::Unknown);
             // If that changes the record, the read is made again with the right purges.
             self.forwarding.migration.names.confirm(&ours.name, Some(ours.clone())).await?;
         }
@@ -382,7 +389,8 @@ impl<'a> There<'a> {
         folder: Folder<'_>,
     ) -> Result<Arc<Listing>> {
         let hub = self.forwarding.migration.legacy();
-        self.forwarding.trees.list(hub, &self.credential, theirs, folder).await
+        let listing = self.forwarding.trees.list(hub, &self.credential, theirs, folder).await;
+        listing.inspect_err(|_| self.saw(Shown::Unknown))
     }
 
     /// The incarnation, and the file at each path of a branch unless there is none or it was purged.
@@ -421,7 +429,9 @@ impl<'a> There<'a> {
     }
 
     pub(crate) async fn refs(self) -> Result<Vec<(RefName, CommitId)>> {
-        Ok(self.legacy().refs(&self.credential, &self.repository.name).await?)
+        let refs = self.legacy().refs(&self.credential, &self.repository.name).await;
+        self.saw(refs.as_ref().map_or(Shown::Unknown, |refs| Shown::all_refs(refs.clone())));
+        Ok(refs?)
     }
 
     /// The commit that a revision means.
@@ -442,10 +452,12 @@ impl<'a> There<'a> {
     ) -> Result<Page<LogEntry>> {
         let (legacy, credential, name) = (self.legacy(), &self.credential, &self.repository.name);
         let asked = self.for_a_url(revision).await?;
-        let first = legacy.commits_from(credential, name, &asked, skip as usize, limit + 1).await?;
+        let first = legacy.commits_from(credential, name, &asked, skip as usize, limit + 1).await;
+        let first = first.inspect_err(|error| self.saw_revision(revision, Err(error)))?;
         let mut commits = first.items;
         let newest = commits.first().filter(|_| skip == 0).map(|newest| newest.id);
         let commit = newest.or(revision.parse().ok()).ok_or_else(|| no_revision(revision))?;
+        self.saw_revision(revision, Ok(Some(commit)));
         self.note_served(revision, newest).await;
         if commits.len() <= limit && first.next.is_some() {
             // Later pages go by offset, so they fit the first only if the revision cannot move.
@@ -470,6 +482,7 @@ impl<'a> There<'a> {
     /// This reads the whole history, since the legacy hub need not state its length.
     pub(crate) async fn count_commits(self, commit: CommitId) -> Result<u64> {
         let (legacy, credential, name) = (self.legacy(), &self.credential, &self.repository.name);
+        self.saw_revision(&commit.to_string(), Ok(Some(commit)));
         let commits = all_commits(legacy, credential, name, commit, 0, 1000);
         Ok(commits.try_fold(0, |count, _| std::future::ready(Ok(count + 1))).await?)
     }

@@ -20,7 +20,7 @@ use tessera_store::{FileId, Part, PartId, RepositoryId, StatedFile, UploadId};
 
 use super::folders::Fit;
 use super::shard::Shard;
-use super::{Forwarding, There, credential_of, if_main_or_id};
+use super::{Forwarding, There, credential_of};
 use crate::{Condition, Forwarded};
 
 impl Upstream for Forwarding {}
@@ -192,10 +192,7 @@ impl Reads for Forwarding {
         let caller = request.caller;
         let question = |there| There::resolve(there, place.0, place.1);
         let complete = |named| self.complete(named, caller, place, sighting);
-        let shown = |(_, answer, _): &(_, Resolved, _), _: &Repository| {
-            if_main_or_id(place.0, answer.commit)
-        };
-        let answer = self.ask_about_commit(request, (question, complete), shown).await?;
+        let answer = self.ask(request, (question, complete)).await?;
         Ok(answer.map(|(repository, answer, legacy_url)| {
             // A hub may show a gated repository's README to everyone, so only a large file counts.
             let file = answer.file.lfs.map(|sha256| FileId { repository: repository.id, sha256 });
@@ -222,12 +219,10 @@ impl Reads for Forwarding {
         with_files: bool,
     ) -> Result<Option<Info>> {
         let question = |there| There::info(there, revision, with_files);
-        let shown = |Info { summary, .. }: &Info, ours: &Repository| {
-            let is_as_recorded =
-                (summary.private, summary.gated) == (ours.private, Some(ours.gated));
-            if_main_or_id(revision, summary.commit?).filter(|_| is_as_recorded)
+        let is_as_recorded = |Info { summary, .. }: &Info, ours: &Repository| {
+            (summary.private, summary.gated) == (ours.private, Some(ours.gated))
         };
-        self.ask_about_commit(request, (question, ready), shown).await
+        self.ask_about_settings(request, (question, ready), is_as_recorded).await
     }
 
     async fn tree(

@@ -56,6 +56,7 @@ pub(crate) use copy::IfRooted;
 pub(crate) use correction::correct_refs;
 pub(crate) use file_copy::{Cause, FileCopier, FileCopy, LegacyFile, PULL_IMPORTS, stores_pulls};
 pub(crate) use git::GitImport;
+pub(crate) use history::Imported;
 pub(crate) use merge_repair::correct_order;
 pub(crate) use oversized::{is_too_long, long_path};
 pub(crate) use ref_defaults::{keep_conventions, keep_missing_conventions};

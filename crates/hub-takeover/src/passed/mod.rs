@@ -2,7 +2,7 @@
 //! and every other route that Tessera does not serve. `tessera-site` does the passing.
 //!
 //! Invariant (fresh): as for any read, the hub's answer is used only if the repository was unsealed
-//! after it (`models/passed.pml`).
+//! after it (`models/passed.pml`), or the switch must keep all that it shows (`authority/sealed_reads.rs`).
 
 mod rename;
 mod uses;
@@ -11,9 +11,11 @@ mod writes;
 
 use std::sync::Arc;
 
+use futures::TryFutureExt;
+use futures::future::BoxFuture;
 use tessera_catalog::{Catalog, Repository, RepositoryName};
 use tessera_metadata::Metadata;
-use tessera_migration::{Orders, Seals, is_legacy};
+use tessera_migration::{Orders, Seals, is_legacy, is_sealed, needs_quiet};
 use tessera_store::Store;
 
 pub use rename::Renaming;
@@ -24,6 +26,7 @@ pub use writes::{PassedWrite, RefMove};
 
 use crate::authority::forwarding_rule::patiently;
 use crate::authority::pending_writes::PendingWrites;
+use crate::authority::sealed_reads::{SealedReads, Shown};
 use crate::authority::write_log::WriteLog;
 use crate::keys::{FIRST_EPOCH, epoch};
 use crate::names::NameRecords;
@@ -49,6 +52,7 @@ pub struct ProxyRules {
     pub(crate) ref_checks: Arc<RefChecks>,
     pub(crate) names: Arc<NameRecords>,
     pub(crate) uses: Arc<Uses>,
+    pub(crate) sealed_reads: Arc<SealedReads>,
     pub(crate) withheld: Withheld,
 }
 
@@ -90,9 +94,32 @@ impl ProxyRules {
         Ok(control.started.is_some() && !control.only_converts || epoch(&self.store) != FIRST_EPOCH)
     }
 
-    /// Whether an answer that the hub has given about `seen` may be used.
-    pub async fn still_counts(&self, seen: &Repository) -> Result<bool> {
-        let now = patiently(|| async { Ok(self.seals.settled(&seen.name).await?) }).await?;
-        Ok(now.is_some_and(|now| is_legacy(&now) && now.id == seen.id))
+    /// Whether an answer that the hub has given about `seen` may be used. It is asked what it has `shown`
+    /// only under a quiet seal. `None` stands for a route that ends with the switch, which is not worth
+    /// calling off for it.
+    pub async fn still_counts(
+        &self,
+        seen: &Repository,
+        shown: Option<BoxFuture<'_, Shown>>,
+    ) -> Result<bool> {
+        let is_it = |now: &Repository| is_legacy(now) && now.id == seen.id;
+        let now = patiently(|| self.catalog.lookup(&seen.name).err_into()).await?;
+        let Some(sealed) = now.as_ref().filter(|now| is_sealed(now)) else {
+            return Ok(now.as_ref().is_some_and(is_it));
+        };
+        if is_it(sealed) && needs_quiet(sealed) {
+            if let Some(shown) = shown {
+                let shown = [shown.await];
+                if patiently(|| self.sealed_reads.switch_keeps(sealed, &shown)).await? {
+                    return Ok(true);
+                }
+            } else if !patiently(|| self.seals.ends_soon(sealed).err_into()).await?
+                && patiently(|| self.pending_writes.end_of_hold(seen.id)).await?.is_some()
+            {
+                return Err(Error::Switching);
+            }
+        }
+        let now = patiently(|| self.seals.outcome_of(sealed).err_into()).await?;
+        Ok(now.as_ref().is_some_and(is_it))
     }
 }

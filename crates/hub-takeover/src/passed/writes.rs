@@ -70,10 +70,10 @@ impl ProxyRules {
             let queues = Queues::new(self.metadata.clone());
             first = Some(queues.take_turn(&first_writes(to.id), FIRST_PUSH_TURN).await);
         }
-        let until = Instant::now() + self.seals.longest_hold();
+        let began = Instant::now();
         loop {
             let (seen, changes, is_started) = tokio::try_join!(biased;
-                patiently(|| self.seals.settled(&to.name).err_into()),
+                patiently(|| self.pending_writes.settled_for_write(&to.name, began)),
                 patiently(|| self.write_log.ref_changes(to.id, None)),
                 patiently(|| self.orders.is_started().err_into()),
             )?;
@@ -84,9 +84,6 @@ impl ProxyRules {
                     None => return Ok(None),
                 }
             };
-            if patiently(|| self.pending_writes.await_quiet(&to, until)).await? {
-                continue;
-            }
             let Some(note) = patiently(|| self.pending_writes.note_passed(&to)).await? else {
                 continue;
             };
@@ -108,11 +105,16 @@ impl ProxyRules {
             let Some(write) = self.begin_push(to).await? else { return Ok(None) };
             // A hold begins under a seal, so it is looked for only once that has been waited for.
             let hold = patiently(|| self.pending_writes.end_of_hold(to.id)).await;
-            let Some(end) = hold.transpose() else {
+            let Some(mut end) = hold.transpose() else {
                 return Ok(Some(PassedWrite { refs, ..write }));
             };
             self.call_off(write).await;
-            end?.await?;
+            loop {
+                end?.await?;
+                let hold = patiently(|| self.pending_writes.end_of_hold(to.id)).await;
+                let Some(renewed) = hold.transpose() else { break };
+                end = renewed;
+            }
         }
     }
 

@@ -18,21 +18,25 @@ use tessera_store::{RepositoryId, Store};
 use tokio::time::{Instant, sleep};
 
 use super::RefChecks;
-use crate::authority::pending_writes::{LONGEST_HOLD, Note};
+use crate::switch::hold::Hold;
 use crate::switch::waiver::require_waived;
 use crate::{Error, Obstacle, OldCopies, Reason, Result};
 
 /// It leaves the rest of a hold for the seal.
-const LONGEST_LAG: Duration = LONGEST_HOLD.saturating_sub(Duration::from_secs(5));
+const LONGEST_LAG: Duration = Duration::from_secs(60);
 const SHORTEST_POLL: Duration = Duration::from_millis(50);
 
 /// What one worker's attempts at a switch have done about its markers.
-#[derive(Default)]
-pub(crate) struct Marking {
-    /// To be dropped after the last attempt.
-    pub(crate) hold: Option<Note>,
+pub(crate) struct Marking<'a> {
+    pub(crate) hold: &'a Hold<'a>,
     /// Those that the hub has, and has yet to list.
     awaited: Vec<RefName>,
+}
+
+impl<'a> Marking<'a> {
+    pub(crate) fn new(hold: &'a Hold<'a>) -> Self {
+        Self { hold, awaited: Vec::new() }
+    }
 }
 
 /// Has the switch prove that its listing is newer than this call.
@@ -68,7 +72,7 @@ impl RefChecks {
         sealed: &Repository,
         head: CommitId,
         (planned, listed): (&[RefName], &[RefName]),
-        marking: &mut Marking,
+        marking: &mut Marking<'_>,
     ) -> Result<()> {
         let (name, operator) = (&sealed.name, &Credential::Operator);
         let unlisted = Vec::from_iter(planned.iter().filter(|it| !listed.contains(it)).cloned());
@@ -104,7 +108,7 @@ impl RefChecks {
         if needed.is_empty() {
             return Ok(());
         }
-        marking.hold = self.pending_writes.hold_writes(sealed.id).await?;
+        marking.hold.begin().await?;
         Err(Error::Overtaken)
     }
 
@@ -112,7 +116,7 @@ impl RefChecks {
     pub(crate) async fn await_markers(
         &self,
         of: &Repository,
-        Marking { awaited, .. }: &mut Marking,
+        Marking { awaited, .. }: &mut Marking<'_>,
     ) -> Result<bool> {
         let (began, are_any) = (Instant::now(), !awaited.is_empty());
         while !awaited.is_empty() && began.elapsed() < LONGEST_LAG {

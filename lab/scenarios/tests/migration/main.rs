@@ -55,6 +55,7 @@ mod pages;
 mod passed_rights;
 mod purges;
 mod pushing;
+mod quiet_seals;
 mod random_renames;
 mod ranges;
 mod readings;

@@ -324,38 +324,6 @@ async fn anyone_kept_waiting_breaks_the_seal_and_its_worker_cannot_use_the_next(
     ensure_head(&model, &commit, "third").await
 }
 
-scenario!(
-    once_seals_get_no_more_time_a_break_lets_no_write_in,
-    &["--seal-patience=500ms", "--migration-lease=10m", "--migration-jobs=1"]
-);
-async fn once_seals_get_no_more_time_a_break_lets_no_write_in(world: World) -> Result<()> {
-    let model = world.old_model(ID).await?;
-    let first = model.commit_of("main").await?;
-    let break_the_seal = async || model.client().get(&format!("/api/models/{ID}/refs")).await;
-    let mut sealed = world.worker.gates.close("worker-after-seal")?;
-    world.migrate(&["start"]).await?;
-    for _ in 0..3 {
-        sealed.reached().await?;
-        break_the_seal().await?;
-        let sealing = world.worker.gates.close("worker-sealing")?;
-        sealed.open();
-        sealing.reached().await?;
-        sealed = world.worker.gates.close("worker-after-seal")?;
-        sealing.open();
-    }
-    sealed.reached().await?;
-    break_the_seal().await?;
-    ensure!(counted(&world.gateway, "broken_seals").await? == 4);
-
-    let mut write = std::pin::pin!(write_note(&model, "second"));
-    ensure!(tokio::time::timeout(Duration::from_secs(1), &mut write).await.is_err(), "it got in");
-    sealed.open();
-    let commit = write.await?;
-    ensure!(world.stage(ID).await? == "switched");
-    ensure_head(&world.direct(ID), &first, "first").await?;
-    ensure_head(&model, &commit, "second").await
-}
-
 scenario!(a_stalled_worker_cannot_put_older_refs_under_a_seal, ONE_JOB_EACH, catches_no_fence: "BUG_REFS_UNFENCED");
 async fn a_stalled_worker_cannot_put_older_refs_under_a_seal(world: World) -> Result<()> {
     let model = world.old_model(ID).await?;
