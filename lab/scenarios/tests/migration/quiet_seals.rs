@@ -29,8 +29,11 @@ async fn under_a_quiet_seal<T>(
     first.reached().await?;
     model.refs().await?;
     ensure!(counted(&world.gateway, "broken_seals").await? == 1);
-    let second = world.worker.gates.close("worker-before-switch")?;
+    let again = world.worker.gates.close("worker-sealing")?;
     first.open();
+    again.reached().await?;
+    let second = world.worker.gates.close("worker-before-switch")?;
+    again.open();
     second.reached().await?;
     let outcome = meanwhile.await?;
     second.open();
