@@ -11,7 +11,9 @@ use tessera_chunking::Sha256;
 use tessera_metadata::{FormatLevel, Key, MAX_OPERATIONS, Record, Transaction};
 use tessera_store::RepositoryId;
 
-use crate::{Catalog, GitId, Repository, RepositoryName, Result};
+use crate::{
+    AppliedAnew, Catalog, CommitId, GitId, LateCommit, Repository, RepositoryName, Result,
+};
 
 #[derive(Serialize, Deserialize)]
 struct Exported(GitId, RepositoryId);
@@ -46,6 +48,21 @@ impl Catalog {
     ) -> Result<BTreeMap<GitId, RepositoryId>> {
         let records = self.metadata.scan_all(self.exports_key(name));
         Ok(records.map_ok(|(_, it)| (it.value.0, it.value.1)).try_collect().await?)
+    }
+
+    /// The late commits that `verify` has imported and not yet given a branch, which an export must leave on the hub.
+    pub async fn unplaced_commits(&self, id: RepositoryId) -> Result<Vec<CommitId>> {
+        let (mut marks, mut unplaced) =
+            (self.metadata.scan_all(id.key::<LateCommit>()), Vec::new());
+        while let Some((key, mark)) = marks.try_next().await? {
+            let commit = CommitId(*key.suffix().last_chunk().expect("the key ends with an id"));
+            if mark.value == LateCommit::Imported
+                && self.metadata.get(&AppliedAnew::key(id, commit)).await?.is_none()
+            {
+                unplaced.push(commit);
+            }
+        }
+        Ok(unplaced)
     }
 
     fn exports_key(&self, name: &RepositoryName) -> Key<Exported> {

@@ -32,7 +32,7 @@ mod stamp;
 mod transport;
 
 pub use error::{Error, Result};
-pub use export::{Export, Exported};
+pub use export::{Export, Exported, PurgedFile};
 pub use hub::{Author, Commit, Entry, HEAD, LargeFile};
 pub use patterns::{Filter, Pattern};
 pub use progress::{Progress, Retry, Summary};

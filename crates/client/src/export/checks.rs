@@ -28,14 +28,24 @@ pub(super) struct Switched {
     may_have_namesake: bool,
     /// The full names of its branches and tags, even of those that git is not shown.
     pub(super) refs: BTreeSet<String>,
+    /// The commits that `verify` has fetched from the legacy hub, and has not given a branch.
+    #[serde(default)]
+    unplaced: BTreeSet<String>,
+    /// Whether the repository that was asked about is the original of another one here.
+    #[serde(default)]
+    is_anothers: bool,
 }
 
 #[tessera_runtime::boxed]
 impl Side {
     pub(super) async fn standing(&self) -> Result<Standing> {
-        let (transport, url) = (&self.client.transport, self.api_url(&["export"]));
+        self.standing_at(&self.api_url(&["export"])).await
+    }
+
+    async fn standing_at(&self, url: &Url) -> Result<Standing> {
+        let transport = &self.client.transport;
         let attempt = || async {
-            transport.json(transport.send(transport.request(Method::GET, &url)).await?).await
+            transport.json(transport.send(transport.request(Method::GET, url)).await?).await
         };
         match transport.retry("looking for the repository", attempt).await {
             Err(error) if error.status() == Some(404) && self.description().await?.is_some() => {
@@ -59,6 +69,39 @@ impl Side {
             return Err(Error::NotExported(advice.into()));
         }
         Ok(())
+    }
+
+    /// Refuses if another repository than `ours` has come from this one. `verify` would give it what is sent.
+    pub(super) async fn require_not_anothers(&self, ours: &Self) -> Result<()> {
+        let description = self.description().await?;
+        let Some(id) = description.as_ref().and_then(|it| it["_id"].as_str()) else {
+            return Ok(());
+        };
+        let mut url = ours.api_url(&["export"]);
+        url.query_pairs_mut().append_pair("to", &self.repository.to_string()).append_pair("id", id);
+        match ours.standing_at(&url).await? {
+            Standing::Switched(Switched { is_anothers: true, .. }) => Err(Error::NotExported(
+                "the other server's repository is the original of one that has another name here. Give it \
+                 that name there too, or export to another".into(),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Leaves alone a default branch that only the server has made, since no push can delete it.
+    pub(super) async fn sparing_its_own_branch(
+        &self,
+        mut moves: Vec<Move>,
+        found: &Refs,
+        wanted: &Refs,
+    ) -> Result<Vec<Move>> {
+        let name = found.default_branch();
+        if let (Some(commit), None) = (found.commit(name), wanted.commit(name))
+            && self.is_servers_own(commit).await?
+        {
+            moves.retain(|it| it.name != name);
+        }
+        Ok(moves)
     }
 
     /// Anyone can register a name on the legacy hub, before or after an export. Any server with the Hub's
@@ -99,12 +142,23 @@ impl Side {
                     continue;
                 }
             }
-            if found.ids.len() > 1 || !self.is_servers_own(commit).await? {
+            let is_alone = found.ids.len() == 1 || name == found.default_branch();
+            if !is_alone || !self.is_servers_own(commit).await? {
                 return Err(Error::NotExported(format!(
                     "{name} is at {commit} on the other server, and this hub lacks that commit. Push it \
                      here first, or drop it with --force"
                 )));
             }
+        }
+        // This comes second, since such a commit is marked as it is stored.
+        if !asked.is_empty()
+            && let Standing::Switched(state) = ours.standing().await?
+            && let Some(commit) = asked.iter().find(|it| state.unplaced.contains(**it))
+        {
+            return Err(Error::NotExported(format!(
+                "the other server has a ref at {commit}, which no branch has here yet. Let `tessera migrate \
+                 verify` keep it first, or drop it with --force"
+            )));
         }
         Ok(())
     }

@@ -21,6 +21,8 @@ pub(super) struct Refs {
     pub(super) ids: BTreeMap<String, String>,
     /// The commits of the annotated tags.
     peeled: BTreeMap<String, String>,
+    /// The default branch, if the server names it.
+    head: Option<String>,
 }
 
 pub(super) struct Move {
@@ -32,6 +34,11 @@ pub(super) struct Move {
 impl Refs {
     pub(super) fn commit(&self, name: &str) -> Option<&str> {
         self.peeled.get(name).or(self.ids.get(name)).map(String::as_str)
+    }
+
+    /// The full name of the branch that no push can delete.
+    pub(super) fn default_branch(&self) -> &str {
+        self.head.as_deref().unwrap_or("refs/heads/main")
     }
 
     /// The commits that the refs stand at.
@@ -64,6 +71,11 @@ impl Side {
             let body = transport.body(answer).await?;
             let mut refs = Refs::default();
             for line in texts(&body)? {
+                let mut capabilities =
+                    line.split_once('\0').unwrap_or_default().1.split_whitespace();
+                if let Some(head) = capabilities.find_map(|it| it.strip_prefix("symref=HEAD:")) {
+                    refs.head = Some(head.into());
+                }
                 let Some((id, name)) =
                     line.split(['\0', '\n']).next().and_then(|it| it.split_once(' '))
                 else {

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::git::Refs;
-use super::{Exported, PATIENCE, Side};
+use super::{Exported, PATIENCE, PurgedFile, Side};
 use crate::{Error, Result};
 
 /// As many as git-lfs asks about at once.
@@ -57,7 +57,8 @@ pub(super) async fn copy(
     wanted: &Refs,
     done: &mut Exported,
 ) -> Result<()> {
-    let files = ours.large_files_in(wanted).await?;
+    let files;
+    (files, done.purged) = ours.large_files_in(wanted).await?;
     let lacking = theirs.lacking(Vec::from_iter(&files)).await?;
     ours.client.progress().expect(lacking.iter().map(|it| it.size).sum());
     let copies = Vec::from_iter(lacking.iter().map(|file| async move {
@@ -197,14 +198,17 @@ fn refusal(answer: &Answer) -> Error {
 
 #[tessera_runtime::boxed]
 impl Side {
-    async fn large_files_in(&self, refs: &Refs) -> Result<Vec<Listed>> {
+    /// Those that it has, and those that it has purged.
+    async fn large_files_in(&self, refs: &Refs) -> Result<(Vec<Listed>, Vec<PurgedFile>)> {
         #[derive(Deserialize)]
         struct Page {
             files: Vec<Listed>,
+            #[serde(default)]
+            purged: Vec<PurgedFile>,
             next: Option<String>,
         }
         let (transport, url) = (&self.client.transport, self.api_url(&["export", "large-files"]));
-        let mut files = BTreeMap::new();
+        let (mut files, mut purged) = (BTreeMap::new(), BTreeMap::new());
         for commits in Vec::from_iter(refs.commits()).chunks(COMMITS_AT_ONCE) {
             let mut after = None;
             loop {
@@ -215,13 +219,14 @@ impl Side {
                 };
                 let page: Page = transport.retry("listing large files", attempt).await?;
                 files.extend(page.files.into_iter().map(|it| (it.oid.clone(), it)));
+                purged.extend(page.purged.into_iter().map(|it| (it.oid.clone(), it)));
                 after = page.next;
                 if after.is_none() {
                     break;
                 }
             }
         }
-        Ok(files.into_values().collect())
+        Ok((files.into_values().collect(), purged.into_values().collect()))
     }
 
     /// `None` if the file is blocked, or has just been purged.

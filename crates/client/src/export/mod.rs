@@ -51,8 +51,19 @@ pub struct Exported {
     pub sent_files: usize,
     /// The paths of the large files that this hub would not give, since they are blocked or have just been purged.
     pub withheld: Vec<String>,
+    /// The large files in the history that had been purged or pruned. The other server keeps any that it has.
+    pub purged: Vec<PurgedFile>,
     /// Whether nothing was done, because the other server is the legacy hub and still has authority over it.
     pub is_still_there: bool,
+}
+
+/// A large file that this hub no longer has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgedFile {
+    /// Its SHA-256.
+    pub oid: String,
+    /// A path that it has had.
+    pub path: String,
 }
 
 /// A repository on one of the two servers.
@@ -94,6 +105,7 @@ impl Client {
         let Standing::Switched(state) = ours.standing().await? else { return Err(not_switched()) };
         theirs.require_same_owner(&ours, &state).await?;
         theirs.require_as_hidden(&ours, &state).await?;
+        theirs.require_not_anothers(&ours).await?;
 
         let lasting = earlier.refs.intersection(&state.refs).map(String::as_str);
         let unsent = BTreeSet::from_iter(lasting.filter(|it| !wanted.ids.contains_key(*it)));
@@ -101,6 +113,7 @@ impl Client {
         let mut moves = wanted.moves_from(&found);
         let left = moves.extract_if(.., |it| kept.iter().any(|kept| overlap(kept, &it.name)));
         let left = Vec::from_iter(left.map(|it| it.name));
+        let moves = theirs.sparing_its_own_branch(moves, &found, &wanted).await?;
         if !export.is_forced {
             theirs.require_known(&ours, &found, &moves).await?;
         }
@@ -109,7 +122,9 @@ impl Client {
         large_files::copy(&ours, &theirs, &wanted, &mut done).await?;
         if !moves.is_empty() {
             theirs.push(&ours, &found, &moves).await?;
-            let undone = wanted.moves_from(&theirs.refs().await?);
+            let now = theirs.refs().await?;
+            let undone =
+                theirs.sparing_its_own_branch(wanted.moves_from(&now), &now, &wanted).await?;
             if let Some(Move { name, .. }) = undone.iter().find(|it| !left.contains(&it.name)) {
                 return Err(Error::NotExported(format!(
                     "the other server shows another {name} than it was sent"

@@ -1,7 +1,7 @@
 //! The two routes that only `tessera export` uses.
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::GitId;
@@ -13,18 +13,31 @@ use crate::body::JsonBody;
 use crate::error::{Error, Result};
 use crate::request::{Asking, Target};
 
+/// A repository on the other server, and its `_id` there.
+#[derive(Deserialize)]
+pub(super) struct Destination {
+    to: Option<String>,
+    id: Option<String>,
+}
+
 pub(super) async fn describe(
     State(gateway): State<Shared>,
     Asking(caller): Asking,
     target: Target,
+    Query(Destination { to, id }): Query<Destination>,
 ) -> Result<Json<Value>> {
-    Ok(Json(match gateway.hub.exportable(&caller, &target.name).await? {
+    let destination = to.and_then(|it| it.parse().ok()).zip(id);
+    Ok(Json(match gateway.hub.exportable(&caller, &target.name, destination).await? {
         Exportable::NotSwitched(id) => json!({ "notSwitched": id }),
-        Exportable::Switched { is_private, may_have_namesake, refs } => json!({ "switched": {
-            "private": is_private,
-            "mayHaveNamesake": may_have_namesake,
-            "refs": Vec::from_iter(refs.iter().map(ToString::to_string)),
-        }}),
+        Exportable::Switched { is_private, may_have_namesake, refs, unplaced, is_anothers } => {
+            json!({ "switched": {
+                "private": is_private,
+                "mayHaveNamesake": may_have_namesake,
+                "refs": Vec::from_iter(refs.iter().map(ToString::to_string)),
+                "unplaced": Vec::from_iter(unplaced.iter().map(ToString::to_string)),
+                "isAnothers": is_anothers,
+            }})
+        }
     }))
 }
 
@@ -43,7 +56,8 @@ pub(super) async fn large_files(
     let commits = commits.iter().map(|it| it.parse().ok()).collect::<Option<Vec<GitId>>>();
     let commits = commits.ok_or_else(|| Error::invalid("`commits` takes whole ids of commits"))?;
     let page = gateway.hub.large_files_in(&caller, &target.name, &commits, after).await?;
-    let files = (page.items.into_iter())
-        .map(|(oid, size, path)| json!({ "oid": oid, "size": size, "path": path }));
-    Ok(Json(json!({ "files": Vec::from_iter(files), "next": page.next })))
+    let (files, purged): (Vec<_>, Vec<_>) = (page.items.into_iter())
+        .map(|(oid, size, path)| json!({ "oid": oid, "size": size, "path": path }))
+        .partition(|file| !file["size"].is_null());
+    Ok(Json(json!({ "files": files, "purged": purged, "next": page.next })))
 }

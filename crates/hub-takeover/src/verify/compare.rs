@@ -65,6 +65,11 @@ impl Verifier {
         let (mut refs, objects) =
             (self.lookups.legacy_refs(name).await?, self.importer.legacy_objects(name).await?);
         self.doubt_empty_lists(&ours, refs.is_empty(), objects.is_empty(), verdict).await?;
+        if !verdict.is_recovered && self.has_namesakes_commit(&ours, &refs).await? {
+            let detail = "it has been renamed here, and the repository that now has this name has been \
+                exported into its original";
+            return self.report_denial(name, detail, verdict).await;
+        }
         let mut obstacles = unsupported(&theirs, &refs, &self.legacy.other_refs(name).await?);
         // The gate of a private one is named until it is waived, since its owner may mean to publish behind it.
         let is_open_behind_gate = theirs.gated && !theirs.private;

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt};
-use tessera_catalog::{Amended, CommitId, File, GitId, GitObject, Repository, RepositoryName};
+use tessera_catalog::{
+    Amended, CommitId, File, GitId, GitObject, RefName, Repository, RepositoryName,
+};
 use tessera_legacy::{self as legacy, Credential, Files, all_commits, list_files};
 
 use super::Verifier;
@@ -68,11 +70,37 @@ impl Verifier {
             unknown = found.filter(|it| it.1.is_none()).map(|it| *it.0).collect();
             objects = self.importer.lacking(id, objects).await?;
         }
+        // No push can delete the branch that the hub has made, if we have none of its name.
+        if let [only] = unknown[..]
+            && refs.len() > 1
+            && self.is_as_created(name, &[only.into()].into()).await?
+        {
+            unknown.clear();
+        }
         let has_no_other_commit = is_bare || !refs.is_empty() && unknown.is_empty();
         if !has_no_other_commit || !objects.is_empty() {
             return Ok(false);
         }
         self.sightings.forget(&theirs.id).await.map(|()| true)
+    }
+
+    /// Whether a ref on the hub has a commit of the repository that has taken this one's old name here, as after
+    /// an export by release 0.4. To take that in would give it to this one's readers.
+    pub(super) async fn has_namesakes_commit(
+        &self,
+        ours: &Repository,
+        refs: &[(RefName, CommitId)],
+    ) -> Result<bool> {
+        let now = self.catalog.lookup(&ours.name).await?;
+        let Some(other) = now.filter(|it| !it.deleted && it.id != ours.id) else {
+            return Ok(false);
+        };
+        let heads = Vec::from_iter(refs.iter().map(|it| GitId::from(it.1)));
+        let (own, others) = tokio::try_join!(biased;
+            self.catalog.commits_of_git(ours.id, &heads),
+            self.catalog.commits_of_git(other.id, &heads),
+        )?;
+        Ok(own.iter().zip(others).any(|(own, others)| own.is_none() && others.is_some()))
     }
 
     /// Whether these `heads` are only the commit that the hub gives a new repository, as when an export stops

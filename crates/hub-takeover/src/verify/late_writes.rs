@@ -49,6 +49,7 @@ impl Verifier {
                 |file: &Wanted| format!("imported {}, which arrived late", file.object.sha256);
             verdict.notes.extend(late.iter().map(note));
         }
+        tessera_runtime::fault::gate("verify-before-late-refs").await;
         self.keep_late_refs(ours, imported.heads, &exported, verdict).await?;
         Ok(imported.broken_refs)
     }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::json;
-use tessera_client::{Error, Export, Exported, Repository};
+use tessera_client::{Error, Export, Exported, PurgedFile, Repository};
 
 use crate::client::{Connection, Direction, Meter};
 use crate::exit::failure;
@@ -81,13 +81,17 @@ pub(crate) async fn run(
 }
 
 fn describe(repository: &Repository, done: &Exported) -> String {
-    let Exported { refs, changed_refs, large_files, sent_files, withheld, is_still_there } = done;
+    let Exported { refs, changed_refs, large_files, sent_files, withheld, purged, is_still_there } =
+        done;
     if *is_still_there {
         return format!("{repository}: it has not switched, so that server has all of it already");
     }
-    let left_out = String::from_iter(
-        withheld.iter().map(|path| format!("\n  left out, as blocked or purged: {path}")),
-    );
+    let withheld =
+        withheld.iter().map(|path| format!("\n  left out, as blocked or purged: {path}"));
+    let purged = purged.iter().map(|PurgedFile { oid, path }| {
+        format!("\n  purged here, so neither sent nor removed there: {path} ({oid})")
+    });
+    let left_out = String::from_iter(withheld.chain(purged));
     format!(
         "{repository}: both servers have {refs} refs ({changed_refs} changed) and {large_files} large files ({sent_files} sent){left_out}"
     )

@@ -320,3 +320,75 @@ async fn an_export_shadows_nothing_once_its_name_is_used_again_or_if_it_broke_of
         &["recover models/ada/deleted", "recover models/ada/broken"],
     )
 }
+
+#[tokio::test]
+async fn an_export_names_a_file_that_is_pruned_or_purged_before_it_is_listed() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let (model, all) = (world.model(ID), ["--all", "--to", &liar.url]);
+    model.push(Protocol::Xet, "main", "later.pt", weights(1)).await?;
+    let file = Sha256::of(&weights(1)).to_string();
+    let replace = async {
+        model.push(Protocol::Xet, "main", "later.pt", weights(2)).await?;
+        model.large_files().await?;
+        Ok(model.purge(&file).await?)
+    };
+    let gate = world.gateway.gates.close("export-before-files")?;
+    let said = overtake(gate, export(&world.gateway, &all), replace).await?.0?;
+    ensure!(said.contains(&format!("nor removed there: later.pt ({file})")), "{said}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_export_leaves_a_late_commit_that_verify_has_not_yet_given_a_branch() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let late = write_note(&world.direct(ID), "late").await?;
+    let all = ["--all", "--to", &liar.url];
+    let gate = world.worker.gates.close("verify-before-late-refs")?;
+    let exporting = async { Ok(export(&world.gateway, &all).await) };
+    let (verified, exported) = overtake(gate, world.migrate(&["verify"]), exporting).await?;
+    ensure_refused(exported, &["no branch has here yet"])?;
+    verified?;
+    export(&world.gateway, &all).await?;
+    ensure_file(&world.direct(ID), &format!("legacy-main-{late:.12}"), NOTE, b"late").await
+}
+
+#[tokio::test]
+async fn nothing_of_a_namesake_reaches_a_renamed_repository_through_its_original() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let (model, renamed) = (world.model(ID), world.model("ada/renamed"));
+    ensure!(crate::git::rename(model.client(), ID, renamed.id()).await == 200);
+    renamed.duplicate(ID).await?;
+    let secret = write_note(&model, "secret").await?;
+    let to = format!("{}/{ID}", liar.url);
+    ensure_refused(export(&world.gateway, &[ID, "--to", &to]).await, &["is the original of"])?;
+
+    // As an earlier release would have exported it.
+    let to = to.replace("://", &format!("://ada:{ADA}@"));
+    Checkout::of(&world, ID, ADA).await?.run(&format!("git push -q --no-verify {to} main")).await?;
+    ensure_refused(world.migrate(&["verify"]).await, &["exported into its original"])?;
+    ensure!(renamed.resolve(&secret, NOTE).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repository_without_a_main_is_exported_again_and_again() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    switch_with_the_word(&world).await?;
+    let (model, all) = (world.model("ada/new"), ["--all", "--to", &liar.url]);
+    model.create(false).await?;
+    model.create_branch("master", "main").await?;
+    let mut command = Command::new(lab_cluster::binary("tessera")?);
+    command.args(["default-branch", "ada/new", "master"]).env("TESSERA_URL", &world.gateway.url);
+    ensure!(command.env("TESSERA_TOKEN", ADA).output().await?.status.success());
+    model.delete_branch("main").await?;
+    for seed in 1..3 {
+        model.push(Protocol::Xet, "master", "later.pt", weights(seed)).await?;
+        export(&world.gateway, &all).await?;
+        ensure_file(&world.direct("ada/new"), "master", "later.pt", &weights(seed)).await?;
+    }
+    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == true);
+    Ok(())
+}
