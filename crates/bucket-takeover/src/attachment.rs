@@ -68,7 +68,7 @@ struct Attached {
     is_released: bool,
     /// Whether [`detach_released`] has run to its end.
     is_tidied: bool,
-    /// The format level at which `is_released` was set. Earlier releases wrote none.
+    /// The format level at which `is_released` was set. Earlier releases wrote none, and a restore may clear it.
     verdict_level: FormatLevel,
 }
 
@@ -188,7 +188,7 @@ pub(crate) async fn set_released(
     Ok(())
 }
 
-/// Withdraws each verdict of an earlier format level, once its server is seen to be on. While that is silent
+/// Withdraws each verdict that an upgrade or a restore has outdated, once its server is seen to be on. While that is silent
 /// the verdict stands, because the operator may have acted on it, and no `verify` could pass again.
 pub(crate) async fn withdraw_outdated_verdicts(
     metadata: &Metadata,
@@ -211,8 +211,8 @@ pub(crate) async fn withdraw_outdated_verdicts(
         }
         tracing::warn!(
             bucket = name,
-            "an earlier release verified this bucket, whose server is still on: run `tessera migrate \
-             verify` again before you turn it off"
+            "this bucket was verified by an earlier release or before a restore, and its server is still on: \
+             run `tessera migrate verify` again before you turn it off"
         );
         let withdrawn = Attached { is_released: false, ..seen.value };
         Ok(metadata.put_if(&place, Some(seen.version), &withdrawn).await?.is_committed())
@@ -225,12 +225,14 @@ pub(crate) async fn withdraw_outdated_verdicts(
 }
 
 /// Call it after a restore or a loss of writes, while no node runs. `files_are_lost` if any were given
-/// up. Returns the legacy buckets that the store needs, or that may have those files.
+/// up. `have_absent_keys` are the repositories that have lost keys to a later overwrite or deletion. Returns the
+/// legacy buckets that the store needs, or that may have those files.
 #[tessera_runtime::boxed]
 pub async fn mend_after_restore(
     store: &Store,
     catalog: &Catalog,
     files_are_lost: bool,
+    have_absent_keys: &[RepositoryName],
 ) -> Result<Vec<String>> {
     let (metadata, mut needed) = (store.metadata(), Vec::new());
     for layout in Layout::taken_over(store, catalog).await? {
@@ -241,6 +243,17 @@ pub async fn mend_after_restore(
             // A job's record may be from after a switch that has been undone.
             metadata.delete_all(layout.record.repository.key::<Job>()).await?;
             set_released(metadata, std::slice::from_ref(&layout), false).await?;
+            needed.push(layout.bucket);
+        } else if have_absent_keys.iter().any(|it| it.without_prefix() == layout.root.name)
+            && layout.stage().await? < Stage::Detached
+        {
+            // Its server is often off by now, so the verdict only becomes outdated.
+            let place = key(&layout.bucket);
+            if let Some(seen) = metadata.get(&place).await? {
+                metadata
+                    .put(&place, &Attached { verdict_level: Default::default(), ..seen.value })
+                    .await?;
+            }
             needed.push(layout.bucket);
         }
     }
@@ -276,6 +289,7 @@ pub async fn detach_released(
             Reserve::open_to(hold(|| notes.end_doubtful_uploads(&portion.keys))).await?;
             Reserve::open_to(hold(|| portion.keys.detach())).await?;
             Reserve::open_to(hold(|| Marks(metadata, &portion.keys).clear())).await?;
+            Reserve::open_to(hold(|| crate::hidden::markers::clear(metadata, &portion))).await?;
         }
         let tidied = Attached { is_tidied: true, ..attached.value };
         metadata.put_if(&place, Some(attached.version), &tidied).await.map(drop)?;

@@ -155,11 +155,13 @@ impl Bucket {
             && (is_onto_itself || *condition == Condition::None && !needs_our_checksum)
             && !found.is_recorded
             && (is_onto_itself || keeps_tags || !found.has_tags)
-            && (is_onto_itself || !hold(|| self.must_be_counted((from, source), &target)).await?)
         {
+            let must_be_counted =
+                !is_onto_itself && hold(|| self.must_be_counted((from, source), &target)).await?;
+            let keeps_checksum = wanted == object.checksum.as_ref().map(|it| it.algorithm);
             let (bucket, etag) = (from.layout.bucket.clone(), object.etag.clone());
             let copy = Write::Copy { bucket, key: source.into(), etag, headers, algorithm };
-            if wanted == object.checksum.as_ref().map(|it| it.algorithm) {
+            if keeps_checksum && !must_be_counted {
                 let place = (&target.portion, key);
                 let etag = match is_onto_itself {
                     true => self.forward(place, copy).await?,
@@ -173,10 +175,11 @@ impl Bucket {
                     ..found.object
                 });
             }
-            if !can_have_our_checksum(object, &target.held) {
+            if keeps_checksum || can_have_our_checksum(object, &target.held) {
+                their_copy = Some(copy);
+            } else if !must_be_counted {
                 return Err(Error::ChecksumBeforeFreeze);
             }
-            their_copy = Some(copy);
         }
         let mut headers = object.headers.clone();
         if keeps_tags
@@ -190,8 +193,8 @@ impl Bucket {
         self.store((&target, key), (headers, condition), body, their_copy).await
     }
 
-    /// Whether a quota must count a copy at once. We keep no record of one that the legacy bucket makes,
-    /// so it may only give another key in the same repository to a file that does not count yet.
+    /// Whether a quota must count a copy at once, so that we must store its file too. Otherwise it only gives
+    /// another key in the same repository to a file that does not count yet.
     async fn must_be_counted(
         &self,
         (from, source): (&Bucket, &str),

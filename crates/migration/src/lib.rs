@@ -13,6 +13,7 @@
 
 mod error;
 mod many_goals;
+mod no_switch_log;
 mod obstacle;
 mod orders;
 mod plan;
@@ -25,6 +26,7 @@ mod verification;
 mod waiver;
 
 pub use error::{Error, Result};
+pub use no_switch_log::NoSwitchLogError;
 pub use obstacle::{Extent, Obstacle, Waivable};
 pub use orders::{Control, Goal, Goals, HOME, Orders, Selection};
 pub use plan::{Loss, Plan, Sampled};

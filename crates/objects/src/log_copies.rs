@@ -30,6 +30,7 @@ pub(crate) const LASTING_LOGS: &[&str] = &[
     "narrowings",
     "hidden-keys",
     "hub-writes",
+    "no-switch",
     ETCD_ADDRESSES,
 ];
 /// The topic under which nodes note where the members of etcd have moved.

@@ -328,7 +328,13 @@ async fn plan(State(admin): State<Admin>, Json(request): Json<PlanRequest>) -> R
 }
 
 async fn start(State(admin): State<Admin>, Json(start): Json<Start>) -> Result<Json<()>> {
-    either!(admin, start(&start.selected.parse()?, start.goal))
+    let (selection, goal) = (start.selected.parse()?, start.goal);
+    let started: Result<_> = either!(admin, start(&selection, goal));
+    if started.is_ok() && goal == Goal::Convert {
+        let logged = orders_of(&admin)?.log_no_switch(admin.store.objects(), &selection).await;
+        logged.map_err(|error| Error::new(ErrorKind::Retry, error))?;
+    }
+    started
 }
 
 async fn set_paused(State(admin): State<Admin>, paused: bool) -> Result<Json<()>> {

@@ -58,6 +58,9 @@ pub struct Undeleted {
     /// The legacy tokens that may never have been tried on it. If there are any, every legacy token needs a grant.
     #[serde(default)]
     pub doubted_tokens: Vec<String>,
+    /// Whether `migrate verify` passed while it was deleted, and so has not compared it with the legacy hub's.
+    #[serde(default)]
+    pub is_unverified: bool,
 }
 
 pub(super) fn routes() -> Router<Admin> {
@@ -95,8 +98,16 @@ async fn undelete(
         None => keep_out_untried(&admin, &name).await?,
         Some(_) => Vec::new(),
     };
+    let mut is_unverified = false;
     let outcome = match files {
-        None => Box::pin(hub.undelete(&name)).await,
+        None => {
+            let deleted = hold(|| admin.catalog.find_deleted(&name)).await?;
+            let outcome = Box::pin(hub.undelete(&name)).await;
+            if let (Ok(_), Some(migration)) = (&outcome, &admin.migration) {
+                is_unverified = hold(|| migration.doubt_verdict_after_undelete(&deleted)).await?;
+            }
+            outcome
+        }
         Some(files) if files.len() > NewUndelete::MAX_FILES => {
             let limit = format!("one request brings back at most {} files", NewUndelete::MAX_FILES);
             return Err(Error::new(ErrorKind::Invalid, limit));
@@ -108,7 +119,7 @@ async fn undelete(
         Err(HubError::Store(error)) if error.kind() == ErrorKind::Denied => {
             Err(Error::new(ErrorKind::Conflict, error))
         }
-        outcome => Ok(Json(Undeleted { blocked: outcome?, doubted_tokens })),
+        outcome => Ok(Json(Undeleted { blocked: outcome?, doubted_tokens, is_unverified })),
     }
 }
 

@@ -11,9 +11,8 @@ use tokio::time::timeout;
 
 use super::Gateway;
 use crate::attachment::is_released;
-use crate::hidden::{folders_of, id_of};
+use crate::hidden::{folders_of, id_of, markers};
 use crate::marks::may_lack_tombstones;
-use crate::{Obstacle, Reason};
 
 /// For a server that `verify` has released, and that may be off.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -143,30 +142,32 @@ impl Gateway {
             }
             _ => {}
         }
-        let mut unswitched = Vec::new();
-        for folder in &folders {
-            let is_switched = match layout.find(folder).await {
-                Ok(Some(it)) => it.keys.custody().await? >= Custody::Switched,
-                Ok(None) => true,
-                Err(Error::NotSwitched) => false,
-                Err(error) => return Err(error),
-            };
+        // Once the bucket is released, the operator has spoken of what delete markers hide.
+        let may_have_markers = markers::may_have_markers(&self.waivers, layout).await?
+            && !self.is_released(layout).await?;
+        let mut unknown = Vec::new();
+        for folder in folders {
             // A deletion here leaves the key there, so its tombstone counts.
             if has_record(layout, folder).await? {
                 return Ok(true);
             }
-            unswitched.extend((!is_switched).then_some(*folder));
+            let lister = match layout.find(folder).await {
+                Ok(Some(it)) if it.keys.custody().await? < Custody::Switched => None,
+                Ok(found) => {
+                    Some(found.filter(|it| !it.is_born_here).unwrap_or(layout.root.clone()))
+                }
+                Err(Error::NotSwitched) => None,
+                Err(error) => return Err(error),
+            };
+            let is_plain = match lister {
+                Some(it) if may_have_markers => {
+                    markers::rules_out(&self.notes.metadata, &it, folder).await?
+                }
+                switched => switched.is_some(),
+            };
+            unknown.extend((!is_plain).then_some(folder));
         }
-        let unknown = if self.may_have_markers(layout).await? { folders } else { unswitched };
         self.hidden.any_hides(layout, unknown).await
-    }
-
-    /// No import sees a delete marker. Once the bucket is released, the operator has spoken of what those hide.
-    async fn may_have_markers(&self, layout: &Layout) -> Result<bool> {
-        let any = [Reason::Versioning, Reason::HiddenSettings].map(|it| Obstacle::new(it, ""));
-        let judged = self.waivers.apply(&layout.root.name.to_string(), any.into()).await;
-        Ok(!judged.map_err(crate::Error::from)?.waived.is_empty()
-            && !self.is_released(layout).await?)
     }
 
     /// Whether only the operator can say if this key was deleted.

@@ -5,6 +5,7 @@
 //! told that it is there. So the import asks for it by name. It is also logged in the cells, for a restore.
 
 mod log;
+pub(crate) mod markers;
 
 use std::collections::BTreeSet;
 

@@ -433,6 +433,20 @@ impl LegacyS3 for HttpS3 {
         }
     }
 
+    async fn delete_markers(
+        &self,
+        bucket: &str,
+        prefix: &str,
+        after: Option<&super::VersionPlace>,
+    ) -> Result<(Vec<String>, Option<super::VersionPlace>)> {
+        let mut request = Request::new(Method::GET, bucket, "").with("versions", "");
+        request = request.with("encoding-type", "url").with("prefix", prefix);
+        if let Some((key, version)) = after {
+            request = request.with("key-marker", key).with("version-id-marker", version);
+        }
+        wire::parse::<wire::Versions>(&self.xml(request).await?)?.into_markers()
+    }
+
     async fn open_uploads(&self, bucket: &str) -> Result<Vec<String>> {
         let (mut keys, mut last) = (Vec::new(), None);
         loop {

@@ -28,6 +28,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// The bytes of an answer.
 pub type Download = BoxStream<'static, Result<Bytes>>;
 
+/// A key and one of its versions.
+pub type VersionPlace = (String, String);
+
 /// Why a request failed.
 #[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -141,6 +144,16 @@ pub trait LegacyS3: Send + Sync {
 
     /// The keys that have open uploads.
     async fn open_uploads(&self, bucket: &str) -> Result<Vec<String>>;
+
+    /// The keys that have delete markers in one page of the versions under a prefix, and where the next begins.
+    async fn delete_markers(
+        &self,
+        _bucket: &str,
+        _prefix: &str,
+        _after: Option<&VersionPlace>,
+    ) -> Result<(Vec<String>, Option<VersionPlace>)> {
+        Err(Error::Refused { status: 501, code: "NotImplemented".into() })
+    }
 }
 
 /// The server, with the reads that take many requests.

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tessera_keyspace::{Algorithm, Checksum, Listed, Object, is_kept_header};
 use tessera_runtime::Timestamp;
 
-use super::{Described, Error, Page, Result};
+use super::{Described, Error, Page, Result, VersionPlace};
 
 /// The fields that are read from the server's short replies. Each reply has only a few of them.
 #[derive(Default, Deserialize)]
@@ -62,6 +62,40 @@ pub(super) struct Uploads {
 pub(super) struct OpenUpload {
     pub(super) key: String,
     pub(super) upload_id: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+pub(super) struct Versions {
+    is_truncated: bool,
+    encoding_type: Option<String>,
+    next_key_marker: Option<String>,
+    next_version_id_marker: Option<String>,
+    #[serde(default)]
+    delete_marker: Vec<DeleteMarker>,
+    /// A server that knows no versions answers with its keys.
+    #[serde(default)]
+    contents: Vec<Content>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct DeleteMarker {
+    key: String,
+}
+
+impl Versions {
+    pub(super) fn into_markers(self) -> Result<(Vec<String>, Option<VersionPlace>)> {
+        let key = |text: &str| unescape(text, &self.encoding_type);
+        let next = match self.next_key_marker.as_deref() {
+            _ if !self.is_truncated || !self.contents.is_empty() => None,
+            Some(next) => {
+                Some((key(next)?, self.next_version_id_marker.clone().unwrap_or_default()))
+            }
+            None => return Err(malformed("its list of versions does not say where it goes on")),
+        };
+        Ok((self.delete_marker.iter().map(|it| key(&it.key)).collect::<Result<_>>()?, next))
+    }
 }
 
 #[derive(Deserialize)]

@@ -24,6 +24,7 @@ use tessera_runtime::fault;
 
 pub(crate) use self::inspect::Inspector;
 use crate::forward::Notes;
+use crate::hidden::markers;
 use crate::import::{Importer, Place, Purpose};
 use crate::legacy::{Agreement, is_dotted};
 use crate::marks::{Mark, Marks};
@@ -106,10 +107,12 @@ impl Switcher {
             }
             fault::gate("bucket-frozen").await;
             self.import_all(place, progress).await?;
+            self.record_markers(place).await?;
             fault::gate("bucket-before-switch").await;
             portion.keys.advance(Custody::Switched).await?;
         } else if self.is_asked_again(layout, done_for).await? {
             self.fetch_missed(place).await?;
+            self.record_markers(place).await?;
         }
         hold(|| portion.keys.release_rooms()).await?;
         let control = self.orders.current().await?;
@@ -125,6 +128,13 @@ impl Switcher {
             layout.advance(Stage::Closed).await?;
         }
         Ok(true)
+    }
+
+    async fn record_markers(&self, place: Place<'_>) -> Result<()> {
+        if markers::may_have_markers(&self.waivers, place.0).await? {
+            markers::record((&self.notes.metadata, &self.importer.legacy), place).await?;
+        }
+        Ok(())
     }
 
     /// Lists a repository, and counts its bytes.

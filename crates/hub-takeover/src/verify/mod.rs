@@ -34,6 +34,8 @@ pub use verdict::Reread;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
@@ -229,8 +231,11 @@ impl Verifier {
         // fails only for names that select nothing.
         let mistyped = self.round_record(round).await?.unmatched.len().min(FINDINGS_SHOWN - 1);
         let decides = report.whole || report.problems.len() > mistyped;
+        // An undelete may have come since the catalog was walked.
+        let (last_change, is_overtaken) = (control.changed, AtomicBool::new(false));
         let control = self.orders.change(|control, _| {
-            if control.rounds_asked == round && decides {
+            is_overtaken.store(is_finished && control.changed != last_change, Relaxed);
+            if control.rounds_asked == round && decides && !is_overtaken.load(Relaxed) {
                 control.verified = is_finished.then(Timestamp::now);
                 control.is_released = report.legacy_can_be_turned_off;
                 (control.verdict_level, control.verdict_round) = (control.round_level, round);
@@ -240,7 +245,7 @@ impl Verifier {
         if control.await?.rounds_asked != round {
             return Err(Error::Superseded);
         }
-        Ok(Some(report))
+        Ok((!is_overtaken.load(Relaxed)).then_some(report))
     }
 
     /// Also returns the repositories whose every root has been read.

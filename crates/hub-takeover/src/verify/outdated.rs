@@ -1,14 +1,15 @@
-//! Withdraws a verdict of `verify` that was given at an earlier format level.
+//! Withdraws a verdict of `verify` that was given at an earlier format level, or while a repository was deleted.
 //!
-//! Invariant (kept): such a verdict ends once the legacy hub is seen to be on, since that may have what this
-//! level keeps and the earlier one did not. While the hub is silent it stands, because the operator may have
+//! Invariant (kept): such a verdict ends once the legacy hub is seen to be on, since that may have what the
+//! round did not look for. While the hub is silent it stands, because the operator may have
 //! acted on it, and no round could pass again.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tessera_catalog::Deleted;
 use tessera_metadata::{FormatLevel, Key, Record};
-use tessera_migration::HOME;
+use tessera_migration::{Control, HOME};
 use tokio::time::sleep;
 
 use super::verdict::Round;
@@ -47,6 +48,28 @@ impl Migration {
         while !self.try_to_withdraw().await.unwrap_or(false) {
             sleep(POLL).await;
         }
+    }
+
+    /// Call it once a repository is back. Returns whether the last verdict was given without comparing it.
+    pub async fn doubt_verdict_after_undelete(&self, deleted: &Deleted) -> Result<bool> {
+        let control = self.orders.current().await?;
+        if control.rounds_asked == 0
+            || deleted.tombstone.as_on_the_hub().authority.legacy_id().is_none()
+        {
+            return Ok(false);
+        }
+        let has_missed_it = |control: &Control| control.verified.is_some_and(|at| at >= deleted.at);
+        if has_missed_it(&control) && self.availability.is_silent(PATIENCE).await {
+            return Ok(true);
+        }
+        // Any change also makes a round that is just ending look again.
+        let withdrawal = self.orders.change(|control, _| {
+            if has_missed_it(control) {
+                (control.verified, control.is_released) = (None, false);
+            }
+        });
+        withdrawal.await?;
+        Ok(has_missed_it(&control))
     }
 
     async fn try_to_withdraw(&self) -> Result<bool> {

@@ -253,15 +253,21 @@ async fn settle(
         output
             .note("The legacy hub may be needed again. Run `tessera migrate start` and `verify`, or `detach --unverified` if it is gone.");
     }
-    for bucket in mend_after_restore(store, &catalog, !lost.is_empty()).await? {
+    let have_absent_keys = files.absent_keys.iter().filter_map(|(name, _)| name.parse().ok());
+    let have_absent_keys = Vec::from_iter(have_absent_keys);
+    for bucket in mend_after_restore(store, &catalog, !lost.is_empty(), &have_absent_keys).await? {
         output.note(format!(
             "Keep the legacy bucket {bucket}, and give it to the nodes, until `tessera migrate verify` has passed again."
         ));
     }
     for name in ["", tessera_bucket_takeover::ORDERS] {
         let orders = Orders::named(name, store.metadata().clone(), Default::default());
+        let repeated = orders.repeat_no_switch(store.objects()).await;
+        if repeated.map_err(|error| Error::new(ErrorKind::Retry, error))? {
+            output.note("A `tessera migrate start --no-switch` that was given since the backup has been repeated.");
+        }
         if orders.pause_after_restore().await.map_err(tessera_hub_takeover::Error::from)? {
-            output.note("The migration is paused. Repeat any `tessera migrate start --no-switch` that was given since the backup, and then run `tessera migrate resume`.");
+            output.note("The migration is paused. Repeat any `tessera migrate start --no-switch` that release 0.4 or an earlier one was given since the backup, and then run `tessera migrate resume`.");
         }
     }
     tessera_keyspace::skip_forgotten_epochs(store).await?;

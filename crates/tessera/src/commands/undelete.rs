@@ -59,6 +59,12 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     } else if files.is_empty() {
         let done: Undeleted = operator.post(&route, &NewUndelete::default()).await?;
         output.result(&done, format!("{name} is back.{}", stay_purged(&done.blocked)));
+        if done.is_unverified {
+            eprintln!(
+                "WARNING: it was deleted when the legacy hub was verified. If that hub is still there, keep it \
+                 until `tessera migrate verify` has passed again."
+            );
+        }
         if !done.doubted_tokens.is_empty() {
             eprintln!(
                 "WARNING: an earlier release deleted it, and may not have tried these legacy tokens on it: \

@@ -276,3 +276,25 @@ async fn a_restore_lets_no_switch_go_ahead_until_it_is_ordered_again() -> Result
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_restore_repeats_an_order_not_to_switch_unless_its_backup_has_a_later_one() -> Result<()>
+{
+    let mut world = World::start().await?;
+    let (kept, freed) = ("ada/kept", "ada/freed");
+    for id in [kept, freed] {
+        world.old_model(id).await?;
+    }
+    world.worker.process.kill();
+    world.migrate(&["start"]).await?;
+    world.migrate(&["start", "--no-switch", "--repository", freed]).await?;
+    world.migrate(&["start"]).await?;
+    back_up(&world).await?;
+    world.migrate(&["start", "--no-switch", "--repository", kept]).await?;
+    restore(&mut world).await?;
+    world.worker.process.restart().await?;
+    world.migrate(&["resume"]).await?;
+    world.wait().await?;
+    ensure!(world.stage(kept).await? != "switched" && world.stage(freed).await? == "switched");
+    Ok(())
+}

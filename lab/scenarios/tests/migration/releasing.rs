@@ -173,3 +173,20 @@ async fn a_round_goes_on_with_the_tokens_where_its_worker_died() -> Result<()> {
     ensure!(verify.wait_with_output().await?.status.success());
     Ok(())
 }
+
+#[tokio::test]
+async fn an_undelete_withdraws_a_verdict_that_has_not_compared_its_repository() -> Result<()> {
+    let world = World::start().await?;
+    let (early, late) = (world.old_model("ada/early").await?, world.old_model("ada/late").await?);
+    world.switch_all().await?;
+    early.delete().await?;
+    let direct = crate::world::write_note(&world.direct("ada/early"), "direct").await?;
+    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == true);
+    late.delete().await?;
+    for (id, phase) in [("ada/late", "verified"), ("ada/early", "switched")] {
+        world.gateway.operator.run(&["undelete", id]).await?;
+        assert_eq!(world.migrate(&["status"]).await?["phase"], phase);
+    }
+    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == true);
+    crate::world::ensure_file(&early, &direct, crate::world::NOTE, b"direct").await
+}

@@ -54,6 +54,19 @@ async fn verify_releases_no_bucket_that_has_a_key_which_a_restore_lost() -> Resu
 }
 
 #[tokio::test]
+async fn a_verdict_does_not_outlast_a_restore_that_loses_a_key_of_a_running_server() -> Result<()> {
+    let minio = Minio::start(&["weights"]).await?;
+    let mut site = Site::in_front_of(&minio, "weights:0", Node::options()).await?;
+    site.call("troubled_keys", "verify_three_keys").await?;
+    undo(&mut site, "give_two_of_them_up").await?;
+    lab_scenarios::eventually("the verdict is withdrawn", async || {
+        Ok(site.node.operator.json(&["migrate", "status"]).await?["phase"] == "switched")
+    })
+    .await?;
+    site.call("troubled_keys", "settle_the_keys_that_the_restore_lost").await
+}
+
+#[tokio::test]
 async fn a_deleted_bucket_comes_back_although_a_collection_has_logged_its_end() -> Result<()> {
     let mut site = Site::start().await?;
     site.call("restored_bucket", "fill").await?;

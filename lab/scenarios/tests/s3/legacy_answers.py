@@ -268,6 +268,16 @@ def a_quota_stops_a_copy_and_no_import():
     assert get("a/copy") == noise(1, 2 * MIB)
 
 
+def a_counted_copy_is_not_uploaded():
+    forwarded_writes_share_the_quota()
+    s3.delete_object(**at("c/put"))
+    # Only a copy that the legacy bucket makes itself still needs its source there.
+    with held("bucket-write-noted", lambda: s3.copy_object(**at("d/copy"), CopySource=at("a/old"))) as copy:
+        legacy.delete_object(**at("a/old"))
+    with refused("NoSuchKey"):
+        copy.result()
+
+
 def forwarded_writes_share_the_quota():
     put_there("a/old", noise(1, MIB))
     tessera("quota", "set", "legacy", "2500KB")

@@ -369,6 +369,24 @@ def keys_under_a_delete_marker_are_kept():
     assert keys() == ["run/after", "run/before", "run/inner/listed"]
 
 
+def switch_with_a_delete_marker():
+    legacy.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Enabled"})
+    fill(["runs/1/model.bin", "runs/gone"])
+    legacy.delete_object(**at("runs/gone"))
+    fill(["runs/gone/hidden"])
+    tessera("migrate", "waive", "*", "versioning")
+    switch()
+    assert get("runs/gone/hidden") == b"old"
+
+
+def read_the_folders_without_a_marker():
+    put("new/1/model.bin", b"new")
+    for folder in ("runs/1/", "new/1/"):
+        assert under(folder) == [f"{folder}model.bin"]
+        with refused("NoSuchKey"):
+            get(f"{folder}absent")
+
+
 def under(prefix, **options):
     page = s3.list_objects_v2(Bucket=BUCKET, Prefix=prefix, **options)
     return [it["Key"] for it in page.get("Contents", [])] + [it["Prefix"] for it in page.get("CommonPrefixes", [])]

@@ -59,6 +59,17 @@ async fn five_clients_read_what_the_others_wrote_before_during_and_after() -> Re
 }
 
 #[tokio::test]
+async fn a_switched_bucket_with_versions_needs_its_old_server_only_under_markers() -> Result<()> {
+    for depth in [0, 1] {
+        let (mut minio, site) = in_front_of_minio(depth).await?;
+        site.call("missed_keys", "switch_with_a_delete_marker").await?;
+        minio.process.kill();
+        site.call("missed_keys", "read_the_folders_without_a_marker").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_bucket_is_taken_over_onto_own_disks() -> Result<()> {
     let (mut minio, disks) = (Minio::start(&["weights"]).await?, DiskServers::start(3).await?);
     let mut site = Site::in_front_of(&minio, "weights:0", disks.node()).await?;
@@ -498,6 +509,7 @@ python_tests! {
     a_leading_slash_needs_no_use_before_the_switch: legacy_answers.a_leading_slash_needs_no_use_before_the_switch at 0,
     verify_finds_a_direct_write_to_a_key_that_has_changed_here:
         legacy_answers.a_direct_write_is_found_although_the_key_has_changed_here at 0,
+    a_copy_under_a_quota_is_made_by_the_old_server: legacy_answers.a_counted_copy_is_not_uploaded at 1,
     a_quota_stops_a_forwarded_copy_and_no_import: legacy_answers.a_quota_stops_a_copy_and_no_import at 1,
     a_commit_puts_no_key_where_s3_does_not_look: legacy_answers.a_commit_puts_no_key_where_s3_does_not_look at 1,
     an_object_is_the_same_in_every_state: taking_over.objects_stay_the_same at 1,

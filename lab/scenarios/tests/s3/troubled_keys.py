@@ -16,6 +16,11 @@ def import_three_keys() -> None:
     switch()
 
 
+def verify_three_keys() -> None:
+    import_three_keys()
+    finish()
+
+
 def settle_the_keys_that_the_restore_lost() -> None:
     switch()
     said = failing("migrate", "verify")
