@@ -23,6 +23,8 @@ pub struct TagMessage {
     pub(crate) event: Event,
     /// How many records this one has replaced, under any of its repository's names.
     pub(crate) generation: u64,
+    /// Whether it is of a creation that was never acknowledged.
+    pub(crate) is_offer: bool,
 }
 
 /// The change to a tag for which a record was written.
@@ -68,7 +70,8 @@ impl TagMessage {
         event: Event,
     ) {
         let (key, text) = (key(repository, tag), text.to_owned());
-        transaction.put(&key, &Self { commit, text, unused: 0, event, generation: 0 });
+        transaction
+            .put(&key, &Self { commit, text, unused: 0, event, generation: 0, is_offer: false });
     }
 }
 
@@ -115,30 +118,36 @@ impl Catalog {
             (None, Some(seen)) => (seen.commit, String::new(), Event::DeletedThere),
         };
         let generation = seen.map_or(0, |seen| seen.generation + 1);
-        transaction.put(&key, &TagMessage { commit, text, unused: 0, event, generation });
+        let is_offer = false;
+        transaction.put(&key, &TagMessage { commit, text, unused: 0, event, generation, is_offer });
         Ok(transaction)
     }
 
-    /// The write that records the words of a tag that the legacy hub may make, or may have made. `None`
-    /// unless the tag has no record, or was last seen to be deleted there.
+    /// The write that records the words of a tag that the legacy hub may make, or may have made, and whether it
+    /// shows them. It does if the tag has no record, or was last seen to be deleted there. After another such
+    /// creation with other words, nothing says which of the two has made the tag, and so neither's are shown.
     pub async fn prepare_tag_offer(
         &self,
         id: RepositoryId,
         tag: &str,
         (commit, text): (CommitId, &str),
-    ) -> Result<Option<Transaction>> {
+    ) -> Result<Option<(Transaction, bool)>> {
         let (key, mut transaction) = (key(id, tag), Transaction::new(id.partition()));
         let seen = self.metadata.get(&key).await?;
-        if text.is_empty() || seen.as_ref().is_some_and(|it| it.value.event != Event::DeletedThere)
-        {
-            return Ok(None);
-        }
+        let is_first = match seen.as_ref().map(|it| &it.value) {
+            None | Some(TagMessage { event: Event::DeletedThere, .. }) => true,
+            Some(other) if other.is_offer && (other.commit, &*other.text) != (commit, text) => {
+                false
+            }
+            Some(_) => return Ok(None),
+        };
         self.store.require_alive(&mut transaction, id);
         transaction.require(&key, seen.as_ref().map(|seen| seen.version));
-        let (text, generation) = (text.to_owned(), seen.map_or(0, |it| it.value.generation + 1));
-        let event = Event::MadeThere;
-        transaction.put(&key, &TagMessage { commit, text, unused: 0, event, generation });
-        Ok(Some(transaction))
+        let text = if is_first { text.to_owned() } else { String::new() };
+        let (event, generation) = (Event::MadeThere, seen.map_or(0, |it| it.value.generation + 1));
+        let offer = TagMessage { commit, text, unused: 0, event, generation, is_offer: true };
+        transaction.put(&key, &offer);
+        Ok(Some((transaction, is_first)))
     }
 
     /// The tags that have been made or deleted here, and so are no longer the legacy hub's.

@@ -27,7 +27,7 @@ use tessera_store::Store;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::attachment::sample::{holds, sample};
+use crate::attachment::sample::{holds, is_behind, sample, unimported_commits};
 use crate::rights::stored_tokens::StoredTokens;
 use crate::switch::progress::ProgressRecords;
 use crate::{Cause, Error, MAX_ATTEMPTS, Obstacle, OrphanedCopies, Reason, Result};
@@ -232,8 +232,15 @@ impl Attachment {
         Err(Error::Contended)
     }
 
-    /// Whether `hub` holds a repository that the store has from its own, with the same id.
+    /// Whether `hub` holds a repository that the store has from its own, with the same id, and lacks none of a
+    /// few acknowledged commits.
     async fn is_same_hub(&self, hub: &dyn LegacyHub) -> Result<bool> {
+        let commits = unimported_commits(&self.metadata, &self.catalog).await?;
+        let doubts = Vec::from_iter(commits.iter().map(|(ours, it)| is_behind(hub, ours, *it)));
+        let doubts = timeout(PROOF_TIMEOUT, futures::future::try_join_all(doubts)).await;
+        if !matches!(doubts, Ok(Ok(are_behind)) if !are_behind.contains(&true)) {
+            return Ok(false);
+        }
         for ours in sample(&self.metadata).await? {
             match timeout(PROOF_TIMEOUT, holds(hub, &ours)).await {
                 Ok(Ok(true)) => return Ok(true),

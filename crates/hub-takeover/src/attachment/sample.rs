@@ -1,13 +1,15 @@
 //! A few repositories that came from the legacy hub, by which that hub can be recognised.
 
 use futures::{StreamExt, TryStreamExt};
-use tessera_catalog::{Repository, RepositoryRecord};
-use tessera_legacy::{Absent, LegacyHub};
+use tessera_catalog::{Acknowledged, Catalog, CommitId, Repository, RepositoryRecord};
+use tessera_legacy::{Absent, Credential, LegacyHub};
 use tessera_metadata::{Metadata, Versioned};
+use tessera_store::RepositoryId;
 
 use crate::Result;
 
 pub(crate) const SAMPLE_SIZE: usize = 4;
+const COMMITS_SAMPLED: usize = 32;
 /// A store whose repositories were nearly all made here is not searched to its end.
 const MOST_SEARCHED: usize = 12_288;
 
@@ -31,5 +33,33 @@ pub(crate) async fn holds(hub: &dyn LegacyHub, ours: &Repository) -> Result<bool
     match hub.repository(&ours.name).await {
         Err(error) if error.absent() == Some(Absent::Repository) => Ok(false),
         theirs => Ok(ours.authority.legacy_id() == Some(&theirs?.id)),
+    }
+}
+
+/// Some of the commits that gateways have acknowledged, and that only the legacy hub has so far.
+pub(crate) async fn unimported_commits(
+    metadata: &Metadata,
+    catalog: &Catalog,
+) -> Result<Vec<(Repository, CommitId)>> {
+    let records = metadata.scan_table::<Acknowledged>().take(MOST_SEARCHED);
+    let records: Vec<_> = records.try_collect().await?;
+    let mut found = Vec::new();
+    for (key, acknowledged) in records.iter().step_by(1 + records.len() / COMMITS_SAMPLED) {
+        let Some(id) = RepositoryId::leading(key.suffix()) else { continue };
+        found.extend(catalog.find(id).await?.map(|ours| (ours, acknowledged.value.commit)));
+    }
+    Ok(found)
+}
+
+/// Whether a hub has this incarnation without this commit, as a copy from before that commit would.
+pub(crate) async fn is_behind(
+    hub: &dyn LegacyHub,
+    ours: &Repository,
+    commit: CommitId,
+) -> Result<bool> {
+    match hub.commits_from(&Credential::Operator, &ours.name, &commit.to_string(), 0, 1).await {
+        Err(error) if error.absent() == Some(Absent::Revision) => holds(hub, ours).await,
+        Err(error) if error.absent().is_none() => Err(error.into()),
+        _ => Ok(false),
     }
 }

@@ -11,8 +11,8 @@
 //!   cannot have conflicted with one that was made here after a switch.
 //! - It is a commit whose branch was deleted before the switch, and it has been imported by its id.
 //!
-//! A write that the legacy hub has made is never answered with a refusal, since a restore could show it.
-//! Only a commit that nobody has seen may be told that its repository has been deleted, which a restore repeats.
+//! A write that the legacy hub has made is never answered with a refusal, since a restore or an undelete
+//! could show it.
 //!
 //! Invariant (fresh): the legacy hub's answer to a read is used only if the repository was unsealed
 //! after it, or was only sealed and the answer is one that the switch must keep
@@ -67,7 +67,7 @@ pub enum Forwarded {
     /// It had no effect, and the repository is ours now. Make it here.
     Ours,
     /// This commit landed after the switch had looked. Apply it anew, and then say
-    /// that it was. It may not be called refused while its repository lives, since the legacy hub has it.
+    /// that it was. It may not be called refused, since the legacy hub has it.
     Missed(CommitId),
 }
 
@@ -355,6 +355,11 @@ impl ForwardingRule {
                 self.conclude(attempt, write, condition, answer).await.map(Some)
             }
             Err(error @ legacy::Error::Unknown { .. }) => {
+                // A creation without words has made no offer yet.
+                if matches!(write, Write::CreateRef { name: RefName::Tag(_), message, .. } if message.is_empty())
+                {
+                    self.pending_writes.offer_message(attempt.to.id, write).await;
+                }
                 self.pending_writes.drop_note(attempt.note).await;
                 Err(error.into())
             }

@@ -11,7 +11,7 @@
 //! Invariant (saved): a tag whose creation was acknowledged has that creation's message. All writes
 //! to a tag share one note's key, and one is acknowledged only if its message was recorded by the
 //! transaction that deleted its note (`models/tags.pml`). A creation that may never be acknowledged offers
-//! its words too, but they never replace those of a creation that stands.
+//! its words too, but they never replace those of a creation that stands. Two such offers cancel each other.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -166,8 +166,8 @@ impl PendingWrites {
         let Write::CreateRef { name, revision, message } = write else { return false };
         let Ok(commit) = revision.parse() else { return false };
         let offer = self.catalog.prepare_tag_offer(id, name.short(), (commit, message));
-        let Ok(Some(offer)) = offer.await else { return false };
-        self.metadata.commit(offer).await.ok().is_none_or(|it| it.is_committed())
+        let Ok(Some((offer, is_shown))) = offer.await else { return false };
+        self.metadata.commit(offer).await.ok().is_none_or(|it| it.is_committed()) && is_shown
     }
 
     /// Erases them, for a creation that has had no effect. While its note stands, no other is acknowledged.

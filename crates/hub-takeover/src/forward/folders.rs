@@ -59,7 +59,7 @@ impl Forwarding {
     }
 
     /// The files that either of two looks shows to be in the way, and maybe others. The second is by
-    /// another route, if the whole tree fits in one of its pages.
+    /// another route, if the whole tree fits in one of its pages. Otherwise it must find a path of that page too.
     async fn files_by_two_looks(
         &self,
         name: &RepositoryName,
@@ -71,7 +71,7 @@ impl Forwarding {
         }
         let hub = self.migration.legacy();
         let (files, page) = tokio::join!(biased;
-            self.files_in_the_way(name, head, changes),
+            self.files_in_the_way(name, head, changes, None),
             hub.tree(&Credential::Operator, name, head, Folder::EVERYTHING, None),
         );
         let (mut files, replaced) = files?;
@@ -79,7 +79,14 @@ impl Forwarding {
             Ok(Page { items, next: None }) => {
                 files.extend(items.into_iter().filter_map(|it| it.file.map(|_| it.path)));
             }
-            Ok(_) | Err(_) => files.extend(self.files_in_the_way(name, head, changes).await?.0),
+            page => {
+                let listed = page.iter().flat_map(|page| &page.items);
+                let known = listed
+                    .filter(|it| it.file.is_some())
+                    .map(|it| &*it.path)
+                    .find(|path| is_plain(path));
+                files.extend(self.files_in_the_way(name, head, changes, known).await?.0);
+            }
         }
         Ok((files, replaced))
     }
@@ -90,10 +97,11 @@ impl Forwarding {
         name: &RepositoryName,
         head: CommitId,
         changes: &[Change],
+        known: Option<&str>,
     ) -> Result<(BTreeSet<String>, Replaced)> {
         let (hub, operator) = (&**self.migration.legacy(), &Credential::Operator);
         let (id, mut files) = (head.to_string(), BTreeSet::new());
-        let (in_the_way, replaced) = self.entries_in_the_way(name, &id, changes).await?;
+        let (in_the_way, replaced) = self.entries_in_the_way(name, &id, changes, known).await?;
         for Entry { path, file, .. } in in_the_way {
             if file.is_some() {
                 files.insert(path);
@@ -113,20 +121,28 @@ impl Forwarding {
         Ok((files, replaced))
     }
 
-    /// The files where these changes need a folder, and the folders where they put a file.
+    /// The files where these changes need a folder, and the folders where they put a file. An answer that
+    /// lacks the `known` path is false.
     async fn entries_in_the_way(
         &self,
         name: &RepositoryName,
         revision: &str,
         changes: &[Change],
+        known: Option<&str>,
     ) -> Result<(Vec<Entry>, Replaced)> {
         let put: BTreeSet<_> = paths_put(changes).collect();
         let above: BTreeSet<_> = put.iter().flat_map(|path| folders_of(path)).collect();
         let asked: Vec<_> = put.union(&above).collect();
         let (hub, mut found) = (self.migration.legacy(), Vec::new());
         for paths in asked.chunks(PATHS_AT_ONCE) {
-            let paths: Vec<_> = paths.iter().map(|path| (**path).to_owned()).collect();
-            found.extend(hub.paths(&Credential::Operator, name, revision, &paths).await?);
+            let paths = BTreeSet::from_iter(paths.iter().map(|path| **path).chain(known));
+            let paths = Vec::from_iter(paths.into_iter().map(str::to_owned));
+            let entries = hub.paths(&Credential::Operator, name, revision, &paths).await?;
+            if known.is_some_and(|known| entries.iter().all(|it| it.path != known)) {
+                let reason = "it denied a path that it had just listed".into();
+                return Err(legacy::Error::NotSent { reason }.into());
+            }
+            found.extend(entries);
         }
         let replaced = found.iter().filter(|it| put.contains(&*it.path));
         let replaced = replaced.filter_map(|it| Some((it.path.clone(), describe(it.file?, None))));
@@ -157,6 +173,12 @@ fn require_tree(before: BTreeSet<String>, changes: &[Change]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether any hub can be asked about this path.
+fn is_plain(path: &str) -> bool {
+    !path.contains("..")
+        && path.bytes().all(|it| it.is_ascii_alphanumeric() || b"./_-".contains(&it))
 }
 
 fn paths_put(changes: &[Change]) -> impl Iterator<Item = &str> {

@@ -19,8 +19,8 @@ use super::queue::Branch;
 
 /// How long a read waits for the hub to refuse a write, before it asks again.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(30);
-/// How long it waits for the hub's replicas to get a confirmed head, before it looks for another.
-const LAG_PATIENCE: Duration = Duration::from_secs(30);
+/// How long it waits for the hub's replicas to get a confirmed head. On a busy branch, another would be as new.
+const LAG_PATIENCE: Duration = Duration::from_secs(110);
 const LAG_POLL: Duration = Duration::from_millis(250);
 const BUSY_BRANCHES: usize = 1000;
 
@@ -66,7 +66,13 @@ impl There<'_> {
                 Err(Error::Legacy(error)) if error.absent() == Some(Absent::Revision) => {}
                 outcome => return outcome,
             }
-            sleep(LAG_POLL).await;
+            // Another repository of that name would never get it.
+            if began.elapsed() >= LAG_POLL * 4
+                && !self.forwarding.migration.names.has_its_name(&self.repository).await?
+            {
+                break;
+            }
+            sleep(LAG_POLL.max(began.elapsed() / 16)).await;
         }
         let reason = "it denies the commit at which the branch stands".into();
         Err(legacy::Error::NotSent { reason }.into())
@@ -90,7 +96,10 @@ impl There<'_> {
             head_of(RefName::Branch(branch.to_owned())),
         );
         let means_the_branch = match (tag, listed) {
-            (Some(tag), listed) => tag != shown && listed == Some(shown) && has_left.is_ok(),
+            (Some(tag), Some(listed)) if has_left.is_ok() => {
+                !self.means_the_tag((revision, shown), tag, listed).await?
+            }
+            (Some(_), _) => false,
             // The hub's objection shows that it has a branch which a stale list lacks.
             (None, listed) => listed.is_some() || has_left.is_ok(),
         };
@@ -100,6 +109,26 @@ impl There<'_> {
         }
         has_left?;
         self.head_in_a_turn((revision, branch), shown, listed).await.map(Some)
+    }
+
+    /// Whether a name that is both a tag and a `branch` means the tag, as the commit that was `shown` for it
+    /// suggests. Fails, to be asked again, while that may only be where the branch used to stand.
+    async fn means_the_tag(
+        &self,
+        (revision, shown): (&str, CommitId),
+        tag: CommitId,
+        branch: CommitId,
+    ) -> Result<bool> {
+        let (lookups, name) = (&self.forwarding.migration.lookups, &self.repository.name);
+        // An annotated tag may be listed by its own id.
+        if tag != shown && lookups.commit_there(name, &tag.to_string()).await? != Some(shown) {
+            return Ok(false);
+        }
+        if branch != shown && self.shown_for(revision).await? == Some(shown) {
+            return Ok(true);
+        }
+        let reason = "it shows a branch only where it stood, beside a tag of its name".into();
+        Err(legacy::Error::NotSent { reason }.into())
     }
 
     /// A busy branch leaves every head before the hub can be asked about it, so its commits are made to wait.

@@ -10,7 +10,7 @@ use tessera_catalog::{
 };
 use tessera_chunking::Sha256;
 use tessera_hub::upstream::{Creation, resembles_a_pointer};
-use tessera_hub::{Draft, Error, Hub, Result, hold, leaves_doubt};
+use tessera_hub::{Draft, Error, Hub, Result, hold};
 use tessera_legacy::{self as legacy, Absent, Credential, NewCommit, Write};
 use tessera_runtime::phase::{Phase, timed};
 use tessera_runtime::{ErrorKind, charge, fault};
@@ -223,13 +223,6 @@ impl Forwarding {
         fault::gate("commit-before-applying-anew").await;
         let outcome = commit_here_after_all(hub, draft).await;
         let Some(missed) = missed else { return outcome };
-        // Nobody has seen it, so it has come after its repository's deletion.
-        if outcome.as_ref().is_err_and(|error| !leaves_doubt(error))
-            && hold(|| migration.catalog.follow(id)).await?.is_none()
-        {
-            tessera_metadata::Effects::void_current();
-            return Err(CatalogError::RepositoryNotFound(draft.repository.name.clone()).into());
-        }
         let made = outcome.map_err(|error| {
             tracing::warn!(%error, %missed, "a commit missed the switch, and cannot be applied anew");
             MigrationError::CrossedTheSwitch

@@ -64,9 +64,13 @@ impl RepositoryImporter {
                     None if self.legacy.speaks_git(&of.name).await? => {
                         return Err(GitError::Refused("the operator may not fetch".into()).into());
                     }
-                    None => return Ok(GitImport::NoGit),
+                    None => {
+                        self.git_seen.note(&self.metadata, false).await?;
+                        return Ok(GitImport::NoGit);
+                    }
                 },
             };
+            self.git_seen.note(&self.metadata, true).await?;
             let mut peeled =
                 BTreeMap::from_iter(commits.iter().copied().filter(|it| is_a_tag(it.0)));
             // A seal names only the commits that are new to it.

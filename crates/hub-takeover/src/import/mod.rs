@@ -15,6 +15,7 @@ pub(crate) mod duplicates;
 pub(crate) mod failed_hash;
 mod file_copy;
 mod git;
+mod git_seen;
 mod history;
 mod linearized_merges;
 mod merge_repair;
@@ -184,6 +185,7 @@ pub(crate) struct RepositoryImporter {
     pub(crate) ref_records: Arc<RefRecords>,
     pub(crate) lookups: Arc<Lookups>,
     pub(crate) sources: duplicates::Sources,
+    pub(crate) git_seen: git_seen::GitSeen,
     pub(crate) git_turns: true_objects::Turns,
 }
 

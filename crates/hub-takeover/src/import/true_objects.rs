@@ -2,8 +2,8 @@
 //!
 //! Invariant (kept): on a node that has a legacy hub, a commit gets a twin only if the hub has said that it
 //! lacks that commit or git, `verify` has released the hub at this format level, or the operator has waived
-//! the objects. A silent hub counts as having no git if release 0.4, which asked for the objects of every ref,
-//! has released it without them. A twin never changes, so it would part old clones from their history for good.
+//! the objects. A silent hub counts as having no git if no import has found any there, or if release 0.4, which
+//! asked for the objects of every ref, has released it without them. A twin never changes, so it would part old clones from their history for good.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,11 +15,14 @@ use tessera_store::RepositoryId;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use super::git_seen::GitSeen;
 use super::{Occasion, RepositoryImporter};
 use crate::{CACHED_ITEMS, Error, Migration, Obstacle, Reason, Result};
 
 /// How long a request waits for another's fetch, or for the search for a duplicate's source.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// How long it waits for a hub that has never had git, in case it has now.
+const PATIENCE_WITHOUT_GIT: Duration = Duration::from_secs(2);
 
 /// Keeps many clones of one repository from each fetching its history.
 #[derive(Clone)]
@@ -47,6 +50,11 @@ impl Migration {
         }
         let lack = vec![Obstacle::new(Reason::GitObjects, "its git objects have not been fetched")];
         if self.waivers.apply(&switched.name.to_string(), lack).await?.standing.is_empty() {
+            return Ok(true);
+        }
+        if GitSeen::was_always_absent(&self.metadata).await?
+            && self.availability.is_silent(PATIENCE_WITHOUT_GIT).await
+        {
             return Ok(true);
         }
         let importer = &self.importer;

@@ -536,3 +536,18 @@ async fn parts_are_no_longer_than_the_hubs_own_even_once_it_is_off() -> Result<(
     assert_eq!(part().await?, "5000000");
     ensure_file(&model, "main", "large", &file).await
 }
+
+#[tokio::test]
+async fn a_copy_of_the_hub_that_lacks_an_acknowledged_commit_is_not_the_same_hub() -> Result<()> {
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let commit = crate::world::write_note(&model, "second").await?;
+    let copy = Liar::in_front_of(&world.legacy.url).await?;
+    let behind =
+        copy.tell(Lie::refuse(move |_, path| path.ends_with(&commit), 404, "RevisionNotFound"));
+    restart_with(&mut world.gateway, Some(&copy.url)).await?;
+    ensure_not_serving(&world.gateway, "is the same").await?;
+    behind.end();
+    let is_ready = async || Ok(probe(&world.gateway, "ready").await?.0 == 200);
+    lab_scenarios::eventually("the node serves", is_ready).await
+}

@@ -234,6 +234,25 @@ async fn one_route_that_hides_a_folder_does_not_get_it_replaced() -> Result<()> 
 }
 
 #[tokio::test]
+async fn a_folder_of_a_large_tree_is_not_replaced_while_every_look_finds_nothing() -> Result<()> {
+    let legacy = &["--git", "--page-size=1"];
+    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    direct.commit("main", &[Edit::Inline("runs/a", b"a")]).await?;
+    let lying = liar.tell(Lie::answer("", json!([])).only(|_, path| path.contains("/paths-info/")));
+    let recovers = async move {
+        lying.told(4).await.ok();
+        lying.end();
+        std::future::pending().await
+    };
+    let edits = [Edit::Inline("runs", b"file")];
+    let outcome =
+        tokio::select! { it = model.commit("main", &edits) => it, never = recovers => never };
+    assert_eq!(status(outcome), 400);
+    ensure_file(&direct, "main", "runs/a", b"a").await
+}
+
+#[tokio::test]
 async fn a_commit_is_checked_against_the_parent_that_its_sender_names() -> Result<()> {
     let (world, _liar, _lying) = hide_new_head().await?;
     let (model, direct) = (world.model(ID), world.direct(ID));
@@ -377,22 +396,45 @@ async fn the_library_does_not_compare_a_copy_at_a_commit_that_the_branch_has_lef
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_a_stale_head_is_believed_if_a_tag_has_its_branchs_name() {
-    let versions = async {
-        let (world, liar) = World::with_liar(Setup::default()).await?;
-        let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
-        let (mut refs, head) = (direct.refs().await?, direct.info("main").await?);
-        refs["tags"] =
-            json!([{ "name": "main", "ref": "refs/tags/main", "targetCommit": head["sha"] }]);
-        let _stale =
-            [Lie::answer("/api/models/ada/model/revision/main", head), Lie::refs(ID, refs)]
-                .map(|lie| liar.tell(lie));
-        write_note(&direct, "second").await?;
-        tokio::try_join!(describe_note(&model, "main"), describe_note(&direct, "main"))
+async fn a_stale_head_is_not_believed_because_a_tag_has_its_branchs_name() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let (mut refs, head) = (direct.refs().await?, direct.info("main").await?);
+    refs["tags"] =
+        json!([{ "name": "main", "ref": "refs/tags/main", "targetCommit": head["sha"] }]);
+    let stale = [Lie::answer("/api/models/ada/model/revision/main", head), Lie::refs(ID, refs)]
+        .map(|lie| liar.tell(lie));
+    write_note(&direct, "second").await?;
+    let catches_up = async move {
+        stale[1].told(2).await.ok();
+        drop(stale);
+        std::future::pending().await
     };
-    let (told, truth) = versions.await.unwrap();
-    assert_eq!(told[0]["oid"], truth[0]["oid"], "known issue");
+    let told = tokio::select! { told = describe_note(&model, "main") => told?, never = catches_up => never };
+    assert_eq!(told[0]["oid"], describe_note(&direct, "main").await?[0]["oid"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_library_waits_for_a_slow_replica_to_get_the_head_that_was_confirmed() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let (model, direct) = (world.old_model(ID).await?, world.direct(ID));
+    let (head, truth) = (direct.commit_of("main").await?, describe_note(&direct, "main").await?);
+    let is_paths = |_: &Method, path: &str| path.contains("/paths-info/");
+    let is_newer =
+        move |method: &Method, path: &str| is_paths(method, path) && !path.ends_with(&head);
+    let _never = liar.tell(Lie::refuse(is_newer, 404, "RevisionNotFound"));
+    let lagging = liar.tell(Lie::refuse(is_paths, 404, "RevisionNotFound"));
+    let catches_up = async {
+        lagging.told(1).await?;
+        write_note(&direct, "second").await?;
+        tokio::time::sleep(Duration::from_secs(33)).await;
+        lagging.end();
+        Ok(())
+    };
+    let (told, ()) = tokio::try_join!(describe_note(&model, "main"), catches_up)?;
+    assert_eq!(told[0]["oid"], truth[0]["oid"]);
+    Ok(())
 }
 
 #[tokio::test]

@@ -73,14 +73,14 @@ async fn miss_the_switch(
 const GATES_AFTER_LANDING: [&str; 2] = ["write-after-forward", "commit-before-applying-anew"];
 
 #[tokio::test]
-async fn a_commit_that_misses_the_switch_of_a_repository_which_is_then_deleted_gets_a_404()
+async fn a_commit_that_misses_the_switch_of_a_repository_which_is_then_deleted_is_not_called_refused()
 -> Result<()> {
     for gate in GATES_AFTER_LANDING {
         let world = World::start().await?;
         let model = world.model(ID);
         assert_eq!(
             miss_the_switch(&world, gate, async { Ok(model.delete().await?) }).await?,
-            404,
+            503,
             "{gate}"
         );
         world.gateway.operator.run(&["undelete", ID]).await?;

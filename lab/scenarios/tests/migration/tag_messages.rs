@@ -304,19 +304,20 @@ async fn a_tag_does_not_wait_for_the_repository_that_has_taken_an_old_name() -> 
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_a_tag_shows_the_words_of_a_creation_that_failed() {
-    let words = async {
+async fn a_tag_never_shows_the_words_of_a_creation_that_failed() -> Result<()> {
+    for (failed, made, shown) in
+        [("Failed", "Made", None), ("Failed", "", None), ("Repeated", "Repeated", Some("Repeated"))]
+    {
         let (world, liar) = World::with_liar(Setup::default()).await?;
         let (model, is_tag) =
             (world.old_model("ada/model").await?, |_: &_, path: &str| path.contains("/tag/"));
         for (lie, words) in
-            [(Lie::refuse(is_tag, 500, ""), "Failed"), (Lie::disown(is_tag, 500), "Made")]
+            [(Lie::refuse(is_tag, 500, ""), failed), (Lie::disown(is_tag, 500), made)]
         {
             let _lying = liar.tell(lie);
             assert_eq!(status(change(&model, Some(words)).await), 503);
         }
-        message(&model).await
-    };
-    assert_ne!(words.await.unwrap().as_deref(), Some("Failed"), "known issue");
+        assert_eq!(message(&model).await?.as_deref(), shown);
+    }
+    Ok(())
 }

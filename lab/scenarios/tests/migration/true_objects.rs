@@ -220,3 +220,18 @@ async fn a_silent_hub_allows_twins_only_if_its_verdict_asked_for_git() -> Result
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_hub_that_never_had_git_is_not_needed_for_a_squash_or_a_clone() -> Result<()> {
+    let mut world = World::start().await?;
+    let (squashed, _cloned) = (world.old_model(ID).await?, world.old_model("ada/cloned").await?);
+    world.switch_all().await?;
+    world.legacy.process.kill();
+    crate::export::squash(&squashed).await?;
+    ensure!(squashed.commits("main").await?.len() == 1);
+    Checkout::with(&world.gateway, "ada/cloned", ADA, "")
+        .await?
+        .run("git fsck --strict")
+        .await
+        .map(drop)
+}
