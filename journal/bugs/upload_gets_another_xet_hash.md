@@ -11,7 +11,7 @@ Its first chunk then ended where the other file's did, even if that was within t
 
 **Fix.** The start is cut again if its chunk is such a remnant.
 
-**What remains.** A part can also take over the chunks of a file that was itself cut in other places, such as a multipart upload by S3. The Xet hash then differs, as it does for any file of over 256 MiB that comes in parts. The bytes and the SHA-256 do not.
+**Since fixed too:** [long files, and those that resemble an S3 upload in parts](parts_get_another_xet_hash.md).
 
 **Tests.** `a_file_that_begins_within_a_chunk_of_its_predecessor_is_cut_as_if_it_had_come_whole`, and `overlapping_files_in_parts_are_cut_as_if_they_had_come_whole`, which draws files as torture does. Both failed before the fix.
 The earlier test only ever put bytes in front of a file, and never took any away.

@@ -107,6 +107,7 @@ impl Hub {
         let sizes = [object.size, part_bytes.unwrap_or(0)].map(u64::to_be_bytes);
         let hash = Sha256::of(&[&token.0[..], &object.sha256.0, sizes.as_flattened()].concat());
         Parts::new(&self.store, *repository, UploadId(*hash.0.first_chunk().expect("it is longer")))
+            .cut_as_if_whole()
     }
 
     /// Stores one part of the ticket's file, which is `size` bytes long, as it streams in.

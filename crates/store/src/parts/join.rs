@@ -10,6 +10,7 @@ use tessera_runtime::charge;
 
 use super::digest::Digest;
 use super::ends::{End, Listing};
+use super::recut::Recut;
 use super::{Part, PartId, Parts};
 use crate::advertise::Novelty;
 use crate::hint::{Samples, Source};
@@ -18,8 +19,6 @@ use crate::upload::Ending;
 use crate::{DeclaredFile, Error, FileId, Origin, PinnedFile, Result, Root};
 
 const PARTS_AT_ONCE: usize = 32;
-/// Bytes that repeat can keep a seam from falling into step, so all of such a file may have to be read.
-const LARGEST_RECUT_BYTES: u64 = 256 << 20;
 /// The most that a part's record takes in memory.
 const PART_BYTES: usize = 8 << 10;
 
@@ -82,12 +81,10 @@ impl Parts {
         Ok(now.filter(|now| now.value.id == part.value.id).unwrap_or_else(|| part.clone()))
     }
 
-    /// Makes a root of the file that the parts make, if it is the one that is claimed. Unless it is very
-    /// long, it is cut as if it had come whole.
+    /// Makes a root of the file that the parts make, if it is the one that is claimed.
     pub async fn make_root(&self, hashed: Hashed, claim: DeclaredFile) -> Result<Root> {
         claim.check_sha256(hashed.sha256)?;
-        let recuts = claim.size <= LARGEST_RECUT_BYTES;
-        let PinnedFile { sha256, secured } = self.join_and_recut(hashed, recuts).boxed().await?;
+        let PinnedFile { sha256, secured } = self.join(hashed).boxed().await?;
         let root = secured.make_root((&sha256, Origin::User), Ending::default()).await?;
         self.store.0.metrics.written_bytes.inc_by(root.size);
         Ok(root)
@@ -95,15 +92,11 @@ impl Parts {
 
     /// Pins and checks the file that the parts make.
     pub async fn join(&self, hashed: Hashed) -> Result<PinnedFile> {
-        self.join_and_recut(hashed, false).await
-    }
-
-    async fn join_and_recut(&self, hashed: Hashed, recuts: bool) -> Result<PinnedFile> {
         let Hashed { parts, sha256 } = hashed;
         let store = &self.store;
         let (ends, sent_bytes) =
             (self.settle_ends(&parts).boxed().await?, parts.iter().map(Part::size).sum::<u64>());
-        let begins_with_a_remnant = matches!(ends.first(), Some([End::Replaced(_), _]));
+        let mut recut = self.cuts_as_if_whole.then(|| Recut::new(self, &parts));
         let has_room = parts.iter().all(|part| !part.lacks_room);
         let with_tables = parts.into_iter().zip(ends).map(|(part, ends)| async move {
             part.open_tables(store).await.map(|()| (part, ends))
@@ -117,27 +110,30 @@ impl Parts {
             tree.push(chunk.hash, chunk.bytes.into());
             size += u64::from(chunk.bytes);
         };
-        let (mut spans, mut to_recut) = (Vec::new(), Vec::new());
         while let Some((part, [first, last])) = parts.try_next().await? {
-            let mut offset = 0;
+            let (mut offset, mut to_recut) = (0, Vec::new());
             let listing = store.visit_chunks(&part.root.manifest, |pack, number, entry| {
                 let (hash, bytes, is_first) = (entry.hash, entry.plain_bytes, offset == 0);
                 offset += u64::from(bytes);
-                let chunk =
-                    match (is_first.then_some(first), (offset == part.root.size).then_some(last)) {
-                        (Some(End::Skipped), _) => return,
-                        (Some(End::Replaced(chunk)), _) | (_, Some(End::Replaced(chunk))) => chunk,
-                        _ => Listing { pack, number, hash, bytes },
-                    };
-                if recuts { to_recut.push(chunk) } else { list(chunk) }
+                let is_last = offset == part.root.size;
+                let (chunk, is_forced) = match (is_first.then_some(first), is_last.then_some(last))
+                {
+                    (Some(End::Skipped), _) => return,
+                    (Some(End::Replaced(chunk)), _) | (_, Some(End::Replaced(chunk))) => {
+                        (chunk, true)
+                    }
+                    _ => (
+                        Listing { pack, number, hash, bytes },
+                        is_last && part.overhangs[1].is_none(),
+                    ),
+                };
+                if recut.is_some() { to_recut.push((chunk, is_forced)) } else { list(chunk) }
             });
             listing.await?;
-            spans.extend(recuts.then(|| (part.root.clone(), part.span())));
+            if let Some(recut) = &mut recut {
+                recut.take(&to_recut).await?.into_iter().for_each(&mut list);
+            }
         }
-        self.recut_seams(&spans, &to_recut, begins_with_a_remnant)
-            .await?
-            .into_iter()
-            .for_each(list);
         assert_eq!(size, sent_bytes, "every overhang is shared or cut off");
         let draft = match size {
             0 => Draft::of(Root::embedding(Default::default(), false)),

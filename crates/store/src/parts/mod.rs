@@ -11,6 +11,7 @@ mod digest;
 mod ends;
 mod guess;
 mod join;
+mod recut;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -136,13 +137,19 @@ pub struct Parts {
     store: Store,
     repository: RepositoryId,
     upload: UploadId,
+    cuts_as_if_whole: bool,
 }
 
 #[tessera_runtime::boxed]
 impl Parts {
     /// The upload with this id.
     pub fn new(store: &Store, repository: RepositoryId, upload: UploadId) -> Self {
-        Self { store: store.clone(), repository, upload }
+        Self { store: store.clone(), repository, upload, cuts_as_if_whole: false }
+    }
+
+    /// Gives its file the Xet hash that a client would compute. That takes a read at each seam.
+    pub fn cut_as_if_whole(self) -> Self {
+        Self { cuts_as_if_whole: true, ..self }
     }
 
     /// Its id.
@@ -257,7 +264,8 @@ impl Parts {
 
         let hasher = before.as_ref().and_then(Digest::hasher);
         let body = body.map_err(|error| Error::Body(error.into().into()));
-        let written = Box::pin(write_part(store, &pins, (size, guess), hasher, body)).await;
+        let place = (size, guess, self.cuts_as_if_whole);
+        let written = Box::pin(write_part(store, &pins, place, hasher, body)).await;
         pins.drop_pins().await;
         let WrittenPart { secured, overhangs, hasher, sources } = written?;
         let digest = before.zip(hasher).map(|(before, hasher)| before.then(id, size, &hasher));

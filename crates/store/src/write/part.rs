@@ -39,13 +39,14 @@ pub(crate) struct WrittenPart {
 pub(crate) async fn write_part(
     store: &Store,
     records: &UploadRecords,
-    (size, guess): (u64, Guess),
+    (size, guess, cuts_as_if_whole): (u64, Guess, bool),
     hasher: Option<Sha256Hasher>,
     body: impl Stream<Item = Result<Bytes>>,
 ) -> Result<WrittenPart> {
     let stored = Stored::default();
     let mut writer = Writer::new(store, records, &stored, (guess.reach_bytes, Origin::User), None);
-    (writer.offset, writer.seams) = (guess.offset, Some(PartBoundaries::new(size)));
+    (writer.offset, writer.seams) =
+        (guess.offset, Some(PartBoundaries::new(size, cuts_as_if_whole)));
     writer.is_hashed_later = hasher.is_none();
     let ((chunks, cut), no_predecessor) = (mpsc::channel(cut::MAX_BLOCKS_AHEAD), OnceLock::new());
     let place = async {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
-use tessera_chunking::{Hash, MAX_CHUNK_BYTES};
+use tessera_chunking::{Chunker, Hash, MAX_CHUNK_BYTES};
 
 use super::Chunk;
 use super::known::Known;
@@ -35,6 +35,8 @@ pub(crate) struct Overhang {
 pub(super) struct PartBoundaries {
     /// How much of the part lies beyond the present window.
     left_bytes: u64,
+    /// If so, it takes over no chunk that ends where a part of its source did.
+    cuts_as_if_whole: bool,
     /// The chunk before that window.
     last_chunk: Option<Hash>,
     /// The sources that have been listed, for as long as they are looked in.
@@ -61,9 +63,10 @@ struct Stretch {
 
 #[tessera_runtime::boxed]
 impl PartBoundaries {
-    pub(super) fn new(part_bytes: u64) -> Self {
+    pub(super) fn new(part_bytes: u64, cuts_as_if_whole: bool) -> Self {
         Self {
             left_bytes: part_bytes,
+            cuts_as_if_whole,
             last_chunk: None,
             stretches: Vec::new(),
             overhangs: [None; 2],
@@ -112,7 +115,9 @@ impl PartBoundaries {
                 is_at_end: [before.is_none(), self.left_bytes == 0 && places.end == window.len()],
             };
             let Some(stretch) = self.stretch(store, &source).await else { return };
-            if let Some((chunks, overhangs)) = stretch.recut(store, &run, known).await {
+            if let Some((chunks, overhangs)) = stretch.recut(store, &run, known).await
+                && (!self.cuts_as_if_whole || chunks.iter().all(ends_by_its_content))
+            {
                 window.splice(places, chunks);
                 self.overhangs = [0, 1].map(|end| self.overhangs[end].or(overhangs[end]));
             }
@@ -189,4 +194,10 @@ impl Stretch {
 
 fn length(chunks: &[Chunk]) -> u64 {
     chunks.iter().map(|chunk| chunk.plain.len() as u64).sum()
+}
+
+fn ends_by_its_content(chunk: &Chunk) -> bool {
+    let mut cut = Vec::new();
+    Chunker::new().push(chunk.plain.clone(), &mut cut);
+    cut.first().is_some_and(|first| first.len() == chunk.plain.len())
 }

@@ -97,7 +97,7 @@ proptest! {
 /// Makes a root of `file` as the Hub's uploads in parts do, and compares it with the one that it gets whole.
 async fn assert_is_cut_as_if_whole(parted: &Store, file: &[u8], part_bytes: usize) {
     let repository = repository("ada");
-    let parts = Parts::new(parted, repository, UploadId::random());
+    let parts = Parts::new(parted, repository, UploadId::random()).cut_as_if_whole();
     parts.open().await.unwrap();
     for (number, bytes) in (1..).zip(file.chunks(part_bytes)) {
         let body = stream::iter([Ok::<_, Infallible>(Bytes::copy_from_slice(bytes))]);
@@ -124,6 +124,20 @@ async fn a_file_that_gets_its_root_from_parts_is_cut_as_if_it_had_come_whole() {
             assert_is_cut_as_if_whole(&store, file, part_bytes).await;
         }
     }
+}
+
+#[tokio::test]
+async fn so_is_one_of_any_length() {
+    // The zeros span a whole part, and the noise has more seams than one pack has room for.
+    let file = [noise(1, 3 * MIB + 5), vec![0; 130 * MIB], noise(2, 130 * MIB)].concat();
+    assert_is_cut_as_if_whole(&store(), &file, MIB + 1).await;
+}
+
+#[tokio::test]
+async fn so_is_one_whose_predecessor_was_cut_at_its_seams() {
+    let (store, base) = (store(), noise(1, 6 * MIB));
+    write_in_parts(&store, repository("ada"), &base, (700_000, false)).await;
+    assert_is_cut_as_if_whole(&store, &[&noise(2, 777), &base[..]].concat(), 2 * MIB).await;
 }
 
 #[tokio::test]
