@@ -10,7 +10,7 @@ use tessera_accounts::{Access, Caller, Origin};
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName, RepositoryRecord};
 use tessera_hub::Error as HubError;
 use tessera_keyspace::{Custody, Selection};
-use tessera_metadata::{Effects, Key, Version, Versioned};
+use tessera_metadata::{Effects, Key, Version};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::RepositoryId;
 
@@ -141,19 +141,6 @@ impl Buckets {
         }
         buckets.sort();
         Ok(buckets)
-    }
-
-    /// The first of these names that is a bucket of the requester's user.
-    pub async fn first_owned<'n>(
-        &self,
-        Requester { caller }: &Requester,
-        names: &[&'n str],
-    ) -> Result<Option<&'n str>> {
-        let keys = Vec::from_iter(names.iter().map(|name| self.key(name)));
-        let records = hold(|| self.0.store.metadata().get_many(&keys)).await?;
-        // A deleted bucket counts too, since its clients may not know.
-        let is_theirs = |it: &Versioned<BucketRecord>| it.value.owner == caller.name();
-        Ok(records.iter().position(|it| it.as_ref().is_some_and(is_theirs)).map(|at| names[at]))
     }
 
     /// Makes a bucket's repository, unless an earlier request did, and then failed to take the name.

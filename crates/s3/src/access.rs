@@ -32,10 +32,9 @@ impl Keys {
         identify(Holder::account(caller.name()));
         require_signed_headers(&request.headers, &request.uri)?;
         require_short_life(&request.uri)?;
-        let requester = Requester { caller };
-        self.hosts.refuse_doubt((&self.buckets, &requester), request).await?;
+        self.hosts.refuse_doubt(request)?;
         request.extensions.insert(Options::of(&request.headers, &request.uri)?);
-        request.extensions.insert(requester);
+        request.extensions.insert(Requester { caller });
         Ok(())
     }
 

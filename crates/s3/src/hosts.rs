@@ -1,8 +1,8 @@
 //! Whether a request names its bucket in the host, or in the path (`journal/bucket-in-the-host.md`).
 //!
 //! Invariant (saved): `backup.s3.test/app/model` is a key of `backup` or of `app`, and nothing in the
-//! request says which. So the operator's domains decide. Under any other name the path decides, but only
-//! if the host names no bucket of the requester's.
+//! request says which. So the operator's domains decide. A request under any other name that has a
+//! dot is refused.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -10,12 +10,6 @@ use std::sync::Arc;
 use axum::http::header::HOST;
 use s3s::host::{S3Host, VirtualHost};
 use s3s::{S3Request, S3Result, s3_error};
-use tessera_buckets::{Buckets, Requester};
-
-use crate::error::refusal;
-
-/// The lengths that a bucket's name can have.
-const NAME_BYTES: std::ops::RangeInclusive<usize> = 3..=63;
 
 /// The names by which clients reach a node.
 #[derive(Clone, Default)]
@@ -29,8 +23,7 @@ pub struct Hosts {
 enum Naming<'a> {
     InPath,
     InHost(&'a str),
-    /// The path has it, unless it is one of these.
-    Perhaps(Vec<&'a str>),
+    Unknown,
 }
 
 impl Hosts {
@@ -41,29 +34,18 @@ impl Hosts {
         Self { domains, own_names }
     }
 
-    /// Refuses a request that is about to be read by its path, if its host may be meant.
-    pub(crate) async fn refuse_doubt<T>(
-        &self,
-        (buckets, requester): (&Buckets, &Requester),
-        request: &S3Request<T>,
-    ) -> S3Result<()> {
+    /// Refuses a request whose host may or may not name its bucket.
+    pub(crate) fn refuse_doubt<T>(&self, request: &S3Request<T>) -> S3Result<()> {
         let host = request.headers.get(HOST).and_then(|it| it.to_str().ok());
         let name = name_in(host.unwrap_or_default());
-        let Naming::Perhaps(candidates) = self.naming(&name) else { return Ok(()) };
-        // To make that bucket would shut its maker out.
-        let in_path = request.uri.path().split('/').nth(1).filter(|it| candidates.contains(it));
-        let named = match in_path {
-            None => buckets.first_owned(requester, &candidates).await.map_err(refusal)?,
-            named => named,
+        let (Naming::Unknown, Some((bucket, domain))) = (self.naming(&name), name.split_once('.'))
+        else {
+            return Ok(());
         };
-        let Some(bucket) = named else { return Ok(()) };
-        let domain = name.get(bucket.len() + 1..).map_or(String::new(), |domain| {
-            format!(", or with --s3-domain {domain} if the host names the bucket")
-        });
         Err(s3_error!(
             InvalidRequest,
-            "the host {name} may stand for the bucket {bucket}: start the gateways with \
-             --s3-domain {name} if the path names the bucket{domain}"
+            "the host {name} may stand for a bucket: start the gateways with --s3-domain {name} \
+             if the path names the bucket, or with --s3-domain {domain} if it is {bucket}"
         ))
     }
 
@@ -74,14 +56,10 @@ impl Hosts {
         {
             return Naming::InPath;
         }
-        let dots = || name.match_indices('.').map(|(at, _)| at);
         // The first dot gives the longest domain.
-        if let Some(dot) = dots().find(|at| self.domains.iter().any(|it| *it == name[at + 1..])) {
-            return Naming::InHost(&name[..dot]);
-        }
-        // A bucket's name may have dots, and an alias in the DNS may be that name alone.
-        let ends = dots().chain([name.len()]).filter(|end| NAME_BYTES.contains(end));
-        Naming::Perhaps(ends.map(|end| &name[..end]).collect())
+        let mut dots = name.match_indices('.').map(|(at, _)| at);
+        let dot = dots.find(|at| self.domains.iter().any(|it| *it == name[at + 1..]));
+        dot.map_or(Naming::Unknown, |dot| Naming::InHost(&name[..dot]))
     }
 }
 
@@ -115,8 +93,8 @@ mod tests {
             ("node.s3.test:9000", Naming::InPath),
             ("App.S3.Test.:9000", Naming::InHost("app")),
             ("my.app.eu.s3.test", Naming::InHost("my.app")),
-            ("app.nos3.test", Naming::Perhaps(vec!["app", "app.nos3", "app.nos3.test"])),
-            ("s3.other", Naming::Perhaps(vec!["s3.other"])),
+            ("app.nos3.test", Naming::Unknown),
+            ("s3.other", Naming::Unknown),
         ] {
             assert_eq!(hosts.naming(&name_in(host)), naming, "{host}");
         }

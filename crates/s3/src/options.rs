@@ -98,7 +98,7 @@ impl Options {
         // Presigning moves headers into the query, which only version 4 signs.
         if !query_names(uri).any(|name| name == "Signature") {
             let moved = query(uri).map(|(name, value)| (name.to_lowercase(), value.into_owned()));
-            options.extend(moved.filter(|it| is_option(&it.0) && !is_placeholder(it)));
+            options.extend(moved.filter(|it| is_option(&it.0) && !is_placeholder(uri, it)));
         }
         Ok(Self(options))
     }
@@ -182,8 +182,13 @@ impl Options {
 }
 
 /// Amazon's JavaScript library presigns an upload before it has a body, and states the checksum of no bytes.
-fn is_placeholder((name, value): &(String, String)) -> bool {
-    name == "x-amz-checksum-crc32" && value == "AAAAAA=="
+/// It then also names the algorithm, which it does not for a checksum that its user gave, and the operation.
+fn is_placeholder(uri: &Uri, (name, value): &(String, String)) -> bool {
+    let has = |wanted| query_names(uri).any(|it| it == wanted);
+    name == "x-amz-checksum-crc32"
+        && value == "AAAAAA=="
+        && has("x-amz-sdk-checksum-algorithm")
+        && has("x-id")
 }
 
 /// `s3s` does not know that operation, and takes it for a GET of the object.

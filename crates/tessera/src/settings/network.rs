@@ -24,7 +24,7 @@ pub(crate) struct Network {
     // because it opens another port. Set it on the gateways that they reach (journal/s3-bridge.md).
     #[arg(long, env = "TESSERA_S3_LISTEN", value_name = "ADDR")]
     pub(crate) s3_listen: Option<String>,
-    /// A name by which S3 clients reach this node. A bucket's name may stand before it. May be repeated
+    /// A name by which S3 clients reach this node, which must be given if it has a dot. A bucket's name may stand before it. May be repeated
     // It lets clients name their bucket in the host; there is no gain to measure. It is off because
     // a node cannot know its names. Set it wherever clients use one (journal/bucket-in-the-host.md).
     #[arg(long, env = "TESSERA_S3_DOMAIN", value_name = "NAME", value_delimiter = ',')]

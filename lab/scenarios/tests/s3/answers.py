@@ -151,8 +151,13 @@ def ranges_are_answered_as_clients_expect():
 
 
 def only_a_urls_checksum_of_no_bytes_is_passed_over():
-    assert signed("PUT", "/key?x-amz-checksum-crc32=AAAAAA%3D%3D", b"first")[0] == 200
-    assert signed("PUT", "/key?x-amz-checksum-crc32=AAAAAQ%3D%3D", b"second")[0] == 400
+    # As Amazon's JavaScript library spells one by itself, and one that its user gave.
+    own, given = "&x-amz-sdk-checksum-algorithm=CRC32&x-id=PutObject", "&x-id=PutObject"
+    assert signed("PUT", f"/key?x-amz-checksum-crc32=AAAAAA%3D%3D{own}", b"first")[0] == 200
+    assert signed("PUT", f"/key?x-amz-checksum-crc32=AAAAAQ%3D%3D{own}", b"second")[0] == 400
+    for rest in (given, ""):
+        assert signed("PUT", f"/key?x-amz-checksum-crc32=AAAAAA%3D%3D{rest}", b"second")[0] == 400
+        assert signed("PUT", f"/empty?x-amz-checksum-crc32=AAAAAA%3D%3D{rest}", b"")[0] == 200
     assert signed("PUT", "/key", b"third", {"x-amz-checksum-crc32": "AAAAAA=="})[0] == 400
     assert get("key") == b"first"
 

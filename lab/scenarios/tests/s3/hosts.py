@@ -30,9 +30,12 @@ def a_host_that_may_name_a_bucket_is_refused():
             by_name(host, "path").delete_object(**at("model"))
     with refused("InvalidRequest"):
         by_name("storage.test", "path").create_bucket(Bucket="storage")
-    # Another user's bucket must not shut anyone out.
     client(tessera("key", "create", "eve")).create_bucket(Bucket="storage")
-    for host in ("storage.test", "backups.test", "backup", "s3.backup.test"):
+    for bucket in ("storage", "absent"):
+        with refused("InvalidRequest"):
+            hosted.put_object(**at(f"{BUCKET}/model", bucket), Body=b"last week")
+    # No bucket shuts anyone out of an address, or of a name without a dot.
+    for host in ("storage", "backup", "127.0.0.1"):
         assert by_name(host, "path").get_object(**at("model"))["Body"].read() == b"today"
 
 
