@@ -19,5 +19,7 @@ that parent, which is stricter. A query parameter in place of the parent would h
 
 A commit whose answer was lost need no longer be its parent's child, so all later commits with its title are examined.
 
+A file's deletion [is rebased too](bugs/busy_branch_starves_a_push_that_deletes.md).
+
 **What remains.** A commit that changes no tree and carries inline bytes, as when it heals or brings back a small file, is still held to the head after the switch: nothing would show that it had landed,
 and a second copy could undo a purge. Before the switch, a push that changes nothing makes an empty commit if the branch is too busy for the hub to confirm a head.

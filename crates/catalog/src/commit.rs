@@ -59,7 +59,7 @@ pub struct Proposal {
     pub branch: String,
     /// If given, the branch must stand at a commit whose id starts with these digits.
     pub parent: Option<String>,
-    /// A weaker condition than `parent`, for a commit that only puts files.
+    /// A weaker condition than `parent`, for a commit that deletes no folder.
     pub rebase: Option<Rebase>,
     /// The summary.
     pub title: String,
@@ -324,6 +324,10 @@ impl Catalog {
                 Change::Put(path, file) => {
                     check_path(path)?;
                     check_git_path(path, false)?;
+                    // Like a link, a folder may not be called `.gitmodules`.
+                    if let Some((folder, _)) = path.rsplit_once('/') {
+                        check_git_path(folder, true)?;
+                    }
                     edit.put(path.clone(), *file);
                     true
                 }

@@ -53,7 +53,10 @@ impl Rebase {
         }
         let (mut changes_a_file, mut carries_bytes) = (false, false);
         for change in changes {
-            let Change::Put(path, file) = change else { continue };
+            let Change::Put(path, file) = change else {
+                changes_a_file = changes_a_file || then.get(change.path()).await?.is_some();
+                continue;
+            };
             carries_bytes |= !file.lfs;
             changes_a_file = changes_a_file || then.get(path).await? != Some(*file);
         }

@@ -218,9 +218,7 @@ impl Hub {
                 draft.shape.add(&path, size.unwrap_or(0), &[]);
                 Change::Put(path, File::lfs(sha256, size.unwrap_or(0)))
             }
-            Operation::DeleteFile(_) | Operation::DeleteFolder(_)
-                if draft.proposal.rebase.is_some() =>
-            {
+            Operation::DeleteFolder(_) if draft.proposal.rebase.is_some() => {
                 return Err(Error::InvalidRebase);
             }
             Operation::DeleteFile(path) => Change::DeleteFile(path),

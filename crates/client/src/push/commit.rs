@@ -256,14 +256,10 @@ pub(super) async fn commit(
         if sent.is_empty() {
             return Ok((parent, made(&[])));
         }
-        // No hub rebases a deletion, so such a commit is made at its very parent or not at all.
-        let may_rebase = !sent.iter().any(|change| change.is_deletion);
-        let (title, body) = spell(push, &parent, &sent, may_rebase.then_some(changes));
+        let (title, body) = spell(push, &parent, &sent, Some(changes));
         let mut answer: Result<Answer> = send(client, url, push_id, &body).await;
         // Not every hub can rebase, and the unchanged paths may be too many for one commit.
-        if may_rebase
-            && answer.as_ref().is_err_and(|error| matches!(error.status(), Some(400 | 413)))
-        {
+        if answer.as_ref().is_err_and(|error| matches!(error.status(), Some(400 | 413))) {
             answer = send(client, url, push_id, &spell(push, &parent, &sent, None).1).await;
         }
         if answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::Retry) {

@@ -250,7 +250,8 @@ async fn a_commit_is_rebased_only_past_commits_to_other_paths() -> Result<()> {
             write_note(&model, side).await?;
             assert_eq!(rebase(&model, &base, &[("file", &own), ("keptFile", &note)]).await?, 412);
             assert_eq!(rebase(&model, &aside, &[("file", &own)]).await?, 412);
-            assert_eq!(rebase(&model, &base, &[("deletedFile", &note)]).await?, 400);
+            assert_eq!(rebase(&model, &base, &[("deletedFile", &note)]).await?, 412);
+            assert_eq!(rebase(&model, &base, &[("deletedFolder", &note)]).await?, 400);
             assert_eq!(rebase(&model, &base[..8], &[("file", &own)]).await?, 400);
             assert_eq!(rebase(&model, &base, &[("file", &own)]).await?, 200);
             ensure_file(&model, "main", "own", b"new").await?;
@@ -267,6 +268,13 @@ async fn a_commit_is_rebased_only_past_commits_to_other_paths() -> Result<()> {
             for other in [("keptFile", &note), ("file", &second)] {
                 assert_eq!(rebase(&model, &reverted, &[("file", &own), other]).await?, 412);
             }
+
+            // The same goes for a deletion.
+            let deletion = [("deletedFile", &json!({ "path": "own" }))];
+            assert_eq!(rebase(&model, &reverted, &deletion).await?, 200);
+            ensure!(model.resolve("main", "own").await.is_err());
+            put_back().await?;
+            assert_eq!(rebase(&model, &reverted, &deletion).await?, 412);
             world.switch_all().await?;
         }
     }

@@ -101,6 +101,12 @@ def a_rebased_commit_follows_changes_of_other_keys_and_lands_once():
     assert rebase(*lines) == 200
     s3.delete_object(**at("new"))
     assert rebase(*lines) == 412 and "new" not in keys()
+    put("old", b"old")
+    lines = (head(), ("deletedFile", {"path": "old"}))
+    put("other", b"last")
+    assert rebase(*lines) == 200 and "old" not in keys()
+    put("old", b"old")
+    assert rebase(*lines) == 412 and "old" in keys()
     assert rebase("0" * 40, inline("new", b"mine")) == 412
 
 
