@@ -121,6 +121,12 @@ pub enum Error {
         /// The id of the process.
         process: u32,
     },
+    /// A file to be pushed ends before its format says that it does.
+    #[error(
+        "{} ends too early, so it may still be being written: push again once it is whole, or pass --allow-open",
+        .0.display()
+    )]
+    CutShort(PathBuf),
     /// A folder in the destination is a link, so writing in it would change another folder.
     #[error(
         "{} is a link, and a pull does not write through links: remove it, or pull to another folder",
@@ -182,6 +188,7 @@ impl Error {
             Self::Changed(_)
             | Self::NotExported(_)
             | Self::StillOpen { .. }
+            | Self::CutShort(_)
             | Self::Link(_)
             | Self::SameFile(..)
             | Self::AlsoFolders(_)

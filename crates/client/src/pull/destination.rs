@@ -163,6 +163,7 @@ impl Target {
 
     /// Gives a verified partial file this name. Whoever has the old file open keeps reading that.
     pub(super) fn finish(&self, partial: &Partial) -> Result<()> {
+        partial.sync()?;
         let mut verified = self.destination.verified.lock();
         if let Some(other) = self.other_name(&verified) {
             return Err(Error::SameFile(other.to_owned(), self.path.clone()));
@@ -201,6 +202,15 @@ mod tests {
         let partial = target.open_partial()?;
         partial.write(&[(0, bytes)])?;
         target.finish(&partial)
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_synced_gets_no_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let target = Destination::new(folder.path(), &["file"], &[]).target("file");
+        let mut partial = target.open_partial().unwrap();
+        partial.file = std::os::fd::OwnedFd::from(std::io::pipe().unwrap().1).into();
+        assert!(target.finish(&partial).is_err() && !target.location.exists());
     }
 
     /// No test can count on a disk that ignores case, but every disk takes these two for one name.

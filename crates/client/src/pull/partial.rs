@@ -88,12 +88,13 @@ impl Partial {
         self.roll.is_none()
     }
 
+    /// Only what has been written back outlasts a power cut, and is seen by other machines.
+    pub(super) fn sync(&self) -> Result<()> {
+        self.file.sync_data().map_err(|cause| self.failure(&self.path, cause))
+    }
+
     /// Gives this very file its target's name.
     pub(super) fn rename(&self) -> Result<()> {
-        if !self.is_local() {
-            // Other machines see only what has been written back.
-            self.file.sync_data().map_err(|cause| self.failure(&self.path, cause))?;
-        }
         fs::rename(&self.path, &self.target).map_err(|cause| self.failure(&self.target, cause))?;
         self.roll.iter().for_each(Roll::tidy);
         Ok(())

@@ -48,7 +48,8 @@ pub(super) async fn pull(source: &Source<'_>, target: &Target) -> Result<Outcome
         }
     };
     source.client.transport.retry("verifying a file", attempt).await??;
-    target.finish(&partial)?;
+    let target = target.clone();
+    compute(move || target.finish(&partial)).await?;
     Ok(Outcome::Written)
 }
 

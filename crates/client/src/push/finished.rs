@@ -2,11 +2,12 @@
 //!
 //! Invariant: a commit is sent only if, after all its files were read, each is as it was before any
 //! was read. So the commit holds them as they all stood at one moment. A writer may also have
-//! paused, so a file must not be open or mapped for writing, and no file may have appeared in the folder.
+//! paused, so a file must not be open or mapped for writing, nor end before its format says,
+//! and no file may have appeared in the folder.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
-use std::fs::{self, DirEntry};
+use std::fs::{self, DirEntry, File};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -14,6 +15,7 @@ use std::path::{Path, PathBuf};
 use tessera_chunking::Sha256;
 use tessera_runtime::compute;
 
+use super::cut_short::is_cut_short;
 use super::ignored::{Ignored, Rules};
 use super::selection::{LocalFile, below, sources};
 use crate::{Error, Push, Result};
@@ -29,7 +31,18 @@ pub(super) async fn check_closed(push: &Push, large: &[LocalFile]) -> Result<()>
         return Ok(());
     }
     let large = large.to_vec();
-    compute(move || check_no_writer(&large)).await
+    compute(move || check_no_writer(&large).and_then(|()| large.iter().try_for_each(check_whole)))
+        .await
+}
+
+fn check_whole(file: &LocalFile) -> Result<()> {
+    let ending = file.path.rsplit_once('.').unwrap_or_default().1;
+    let is_short = File::open(&file.source).and_then(|it| is_cut_short(&it, file.size, ending));
+    file.check_unchanged()?;
+    match is_short.map_err(Error::file(&file.source))? {
+        true => Err(Error::CutShort(file.source.clone())),
+        false => Ok(()),
+    }
 }
 
 pub(super) async fn check(

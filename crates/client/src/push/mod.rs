@@ -13,6 +13,7 @@
 
 mod asking;
 mod commit;
+mod cut_short;
 mod deletions;
 mod draft;
 mod finished;
@@ -59,7 +60,7 @@ pub struct Push {
     pub message: Option<String>,
     /// Whether the repository is to be public, if the push has to create it.
     pub create_public: bool,
-    /// Whether to commit a large file that some process still has open for writing.
+    /// Whether to commit a large file that some process still has open for writing, or that ends too early.
     pub allow_open: bool,
     /// Whether to push `.env`, and what the folder's `.gitignore` names.
     pub no_ignore: bool,
@@ -116,12 +117,13 @@ impl Client {
         let mut default = None;
         match self.head(repository, &push.branch).await {
             Err(tag @ Error::NotABranch(_)) => return Err(tag),
+            Err(error) if error.kind() == ErrorKind::NotFound && names_a_branch => {
+                let start = self.spell_out(repository, HEAD).await?;
+                self.make_first_commit(repository, &start, push).await?;
+                default = Some(start).filter(|start| *start != push.branch);
+            }
             Err(error) if error.kind() == ErrorKind::NotFound && push.branch == "main" => {
                 self.make_first_commit(repository, "main", push).await?;
-            }
-            Err(error) if error.kind() == ErrorKind::NotFound && names_a_branch => {
-                let default = default.insert(self.spell_out(repository, HEAD).await?);
-                self.make_first_commit(repository, default, push).await?;
             }
             head => drop(head?),
         }

@@ -46,7 +46,7 @@ pub(crate) struct Args {
     /// If the repository has to be created, let anyone read it
     #[arg(long)]
     public: bool,
-    /// Commit a large file even though some process still has it open for writing
+    /// Commit a large file even though some process still has it open for writing, or it ends too early
     // It lets a push go on beside a process that holds a file open; there is no gain to measure. It
     // is off because a half-written checkpoint would be committed. Give it if you know that the
     // writer has finished (journal/local-files.md).

@@ -176,6 +176,18 @@ async fn a_push_commits_nothing_while_a_writer_has_paused() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_push_commits_no_checkpoint_whose_unseen_writer_has_paused() -> Result<()> {
+    let desk = Desk::new().await?;
+    let header = br#"{"w":{"dtype":"U8","shape":[2097152],"data_offsets":[0,2097152]}}"#;
+    let whole = [&(header.len() as u64).to_le_bytes(), &header[..], &noise(1, 2 * MIB)].concat();
+    desk.write("model.safetensors", &whole[..MIB])?;
+    desk.fails("push model.safetensors", CONFLICT, "ends too early").await?;
+    desk.run("push model.safetensors --allow-open").await?;
+    desk.write("model.safetensors", &whole)?;
+    desk.run("push model.safetensors").await.map(drop)
+}
+
+#[tokio::test]
 async fn a_push_commits_no_checkpoint_that_has_just_been_opened_but_does_an_empty_log() -> Result<()>
 {
     let desk = Desk::with_files(&[("weights", &noise(1, MIB))]).await?;

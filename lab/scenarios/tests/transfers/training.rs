@@ -117,6 +117,20 @@ async fn a_push_makes_a_branch_and_deletes_there_before_the_switch() -> Result<(
 }
 
 #[tokio::test]
+async fn a_push_makes_a_branch_called_main_beside_another_default() -> Result<()> {
+    let desk = Desk::new().await?;
+    desk.write_all("v1/notes v2/new.bin")?;
+    desk.run("push v1 --branch master").await?;
+    desk.run("default-branch master").await?;
+    let client = lab_driver::Client::new(&desk.user.endpoint).token(&desk.user.token);
+    client.model(&desk.repository).delete_branch("main").await?;
+    desk.run("push v2 --branch main").await?;
+    assert_eq!(desk.pulled("--revision main").await?, "new.bin notes");
+    assert_eq!(desk.pulled("").await?, "notes");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_push_does_not_delete_what_is_committed_while_it_runs() -> Result<()> {
     let desk = Desk::new().await?;
     desk.write_all("v1/old v1/edited theirs/edited theirs/added")?;
