@@ -8,7 +8,8 @@
 
 **Fix.** A new branch or tag may not have such a name, before the switch or after (`RefName::check`). One that exists is still served, since other clients read it correctly,
 and so does this library if the revision is written `refs/heads/NAME`.
+Under the bare name, those releases get a 400 that says so, for a file's HEAD and for a listing of the whole tree (`gateway/src/compat/long_names.rs`). A cache that is stale already sends no request, and must be deleted.
 
-**Test.** `a_ref_cannot_shadow_a_commit_or_another_ref` in `crates/catalog/src/name.rs`.
+**Test.** `a_ref_cannot_shadow_a_commit_or_another_ref` in `crates/catalog/src/name.rs`, and `a_release_that_takes_a_branch_for_a_commit_is_told_how_to_name_it`, which failed before that refusal.
 
 **Cost.** A program that names branches by a SHA-256 must add a prefix.

@@ -35,6 +35,7 @@ use axum::http::HeaderValue;
 use axum::http::header::SET_COOKIE;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
+use axum::routing::get;
 use tessera_admission::Admission;
 use tessera_http::Limits;
 use tessera_hub::Hub;
@@ -44,8 +45,8 @@ use tessera_pruning::Pruner;
 pub use crate::api::names_in_rename;
 use crate::compat::cookies::FIRST_COOKIE;
 use crate::compat::head_memo::lacks_cookies;
-use crate::compat::stale_cache;
 pub use crate::compat::stale_cache::{Closing, guard_caches, needs_cache_guard};
+use crate::compat::{repeated_writes, stale_cache};
 pub use crate::cors::Cors;
 pub use crate::error::Error;
 pub use crate::fallback::FallbackServer;
@@ -110,9 +111,12 @@ pub fn router(hub: Hub, settings: Settings) -> Router {
         .merge(bridge::routes())
         .merge(chunk_api::download_routes());
     let patterns = Patterns::of(routes.clone().with_state(gateway.clone()));
+    let unrouted = move |State(gateway), request| fallback::answer(gateway, patterns, request);
     routes
+        // For an owner of that name, git's first request looks like a download of chunks.
+        .route("/content/{ticket}/info/refs", get(unrouted.clone()))
         .method_not_allowed_fallback(fallback::answer_other_method)
-        .fallback(move |State(gateway), request| fallback::answer(gateway, patterns, request))
+        .fallback(unrouted)
         .with_state(gateway)
 }
 
@@ -123,6 +127,11 @@ async fn around_routes(
     request: Request,
     next: Next,
 ) -> Response {
+    if let Some(id) = repeated_writes::id_of(request.method(), request.uri(), request.headers())
+        && let Err(refusal) = Box::pin(repeated_writes::begin_once(&gateway.hub, id)).await
+    {
+        return refusal.into_response();
+    }
     let needs_cookie = route.as_str().starts_with("/api/") && lacks_cookies(request.headers());
     let state = State(gateway.clone());
     let answer = |request| async move {

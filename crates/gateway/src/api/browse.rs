@@ -21,8 +21,10 @@ use crate::body::{Small, parse_json};
 use crate::compat::cookies::set_cookies;
 use crate::compat::decoded_slashes::{lacks_revision, rejoin};
 use crate::compat::listed_folders::{folder_cookies, listed_head};
+use crate::compat::long_names::refuse_if_taken_for_commit;
 use crate::compat::open_files::after_listing;
 use crate::compat::releases::Quirk;
+use crate::compat::self_copies;
 use crate::error::{Error, Result};
 use crate::request::{Browsing, Query, RevisionReader, Target};
 
@@ -107,6 +109,9 @@ pub(super) async fn tree(
         paging.query.0.push((REJOIN.to_owned(), "1".to_owned()));
     }
     let target = meant;
+    if recursive && target.path.is_empty() {
+        refuse_if_taken_for_commit(&headers, &target.revision)?;
+    }
     let mut cookies = after_listing(&headers, &target, &page.items);
     cookies.extend(folder_cookies(&headers, &target, &page.items, head));
     let describe = |entry| EntryJson::from(entry).with_last_commit(last_commit.clone());
@@ -184,6 +189,7 @@ pub(super) async fn paths_info(
     let describe = |entry| EntryJson::from(entry).with_last_commit(last_commit.clone());
     let mut cookies = after_listing(&headers, &target, &entries);
     cookies.extend(folder_cookies(&headers, &target, &entries, None));
+    cookies.extend(self_copies::after_paths_info(&headers, &target, &entries));
     let reply = json_reply(&entries.into_iter().map(describe).collect::<Vec<_>>()).await;
     Ok((set_cookies(cookies), reply).into_response())
 }

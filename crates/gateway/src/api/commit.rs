@@ -23,6 +23,7 @@ use crate::compat::client::is_our_client;
 use crate::compat::cookies::set_cookies;
 use crate::compat::preuploads;
 use crate::compat::releases::Quirk;
+use crate::compat::self_copies;
 use crate::compat::web_urls::WebUrls;
 use crate::error::{Error, Result};
 use crate::request::{Pusher, Query, Target};
@@ -100,10 +101,11 @@ pub(super) async fn commit(
     query: Query,
     headers: HeaderMap,
     body: Body,
-) -> Result<Json<Value>> {
+) -> Result<impl IntoResponse> {
     let mut body = Incoming::new(body);
     let draft = take_commit(&gateway, &caller, &target, &query, Lines::new(&mut body)).await;
     let (hub, mut draft) = (&gateway.hub, draft?);
+    self_copies::check(&headers, &target, &draft.proposal.changes)?;
     audit.attach_to(&mut draft);
     // The catalog makes a proposal once, whatever has become of its branch since.
     if let Some(push) = headers.get("x-tessera-push") {
@@ -125,7 +127,8 @@ pub(super) async fn commit(
     };
     let url = format!("{}/commit/{id}", urls.of(&target.name));
     let id = id.to_string();
-    Ok(Json(json!({ "success": true, "commitOid": id, "commitUrl": url, "hookOutput": "" })))
+    let reply = json!({ "success": true, "commitOid": id, "commitUrl": url, "hookOutput": "" });
+    Ok((set_cookies(self_copies::forget(&headers, &target)), Json(reply)))
 }
 
 async fn take_commit(

@@ -20,6 +20,7 @@ use crate::bridge::{self, Steerable};
 use crate::compat::client::Client;
 use crate::compat::cookies::set_cookies;
 use crate::compat::decoded_slashes::{lacks_revision, rejoin};
+use crate::compat::long_names::refuse_if_taken_for_commit;
 use crate::compat::releases::Quirk;
 use crate::compat::resume::{ResolveRequest, Verdict};
 use crate::compat::xet_headers::withholds_xet;
@@ -48,6 +49,9 @@ pub(super) async fn resolve(
     };
     let ((mut resolved, meant), caller) = reader.read(hub, asked, resolve).await?;
     let target = meant.as_ref().unwrap_or(&target);
+    if method == Method::HEAD {
+        refuse_if_taken_for_commit(&headers, &target.revision)?;
+    }
     if let Some(sha256) = resolved.file.lfs.filter(|_| route.as_str().ends_with(raw::ROUTE)) {
         return raw::pointer(&method, &headers, sha256, &resolved.file);
     }

@@ -10,6 +10,9 @@
 //! | `open_files.rs` | refuses a read by `HfFileSystem` that would go on in another version |
 //! | `listed_folders.rs` | finds the size that a listing has shown for such a file |
 //! | `preuploads.rs` | lets a commit show that it was prepared anew, and so is no second try |
+//! | `self_copies.rs` | refuses a folder's deletion that has lost the copy of one of its files |
+//! | `repeated_writes.rs` | refuses a deletion or a setting that a proxy sends twice |
+//! | `long_names.rs` | refuses a download that would cache a branch as a commit |
 //! | `cookies.rs`, `cookie_slot.rs` | read and write the cookies that those checks use |
 //! | `stale_cache.rs`, `late_answers.rs` | keep the library from using its cache when we are slow or fail |
 //! | `web_urls.rs` | writes a repository's address so that the library can parse it under a path prefix |
@@ -22,10 +25,13 @@ pub(crate) mod decoded_slashes;
 pub(crate) mod head_memo;
 mod late_answers;
 pub(crate) mod listed_folders;
+pub(crate) mod long_names;
 pub(crate) mod open_files;
 pub(crate) mod preuploads;
 pub(crate) mod releases;
+pub(crate) mod repeated_writes;
 pub(crate) mod resume;
+pub(crate) mod self_copies;
 pub(crate) mod stale_cache;
 pub(crate) mod web_urls;
 pub(crate) mod xet_damage;

@@ -36,6 +36,10 @@ pub(crate) enum Quirk {
     /// It leaves an unchanged file out of a commit, which then lacks it if someone overwrites it
     /// meanwhile. Before 2.9 it does so even if that commit deletes the file first.
     DropsUnchangedFiles,
+    /// It leaves out the copy of a file onto itself, even if that commit deletes the file first.
+    DropsSelfCopies,
+    /// It takes a revision of 64 hex digits for a commit's id, and so caches its files for good.
+    TakesLongNamesForCommits,
     /// It may send a commit again if it gets no reply.
     RetriesCommits,
     /// It may keep its pass to write, and the chunk API's URL, until they expire.
@@ -64,6 +68,8 @@ impl Quirk {
             Self::UsesCacheIfListingFails => release >= (1, 24),
             Self::SkipsUnchangedCommits => release >= (0, 24),
             Self::DropsUnchangedFiles | Self::RetriesCommits => release >= (1, 9),
+            Self::DropsSelfCopies => ((1, 9)..(2, 9)).contains(&release),
+            Self::TakesLongNamesForCommits => release >= (2, 8),
             Self::KeepsWritePass => ((1, 0)..(1, 23)).contains(&release),
         }
     }

@@ -6,6 +6,7 @@ mod damage;
 mod deduplication;
 mod edge;
 mod errors;
+mod long_names;
 mod long_outage;
 mod matrix;
 mod npm;

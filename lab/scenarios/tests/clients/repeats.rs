@@ -75,16 +75,53 @@ assert (read('run/config.json'), read('run/step.txt')) == (b'same', b'2')
     run_in(&SKIPPING, on, PROGRAM).await
 }
 
-/// A known issue, and expected to fail: `journal/bugs/replaced_folder_loses_unchanged_file.md`.
 #[tokio::test]
-#[should_panic = "AssertionError: it was deleted"]
-async fn a_replaced_folder_keeps_a_file_that_is_copied_onto_itself() {
+async fn a_replaced_folder_keeps_a_file_that_is_copied_onto_itself() -> Result<()> {
     const PROGRAM: &str = "\
+Copy = hub.CommitOperationCopy
 first = commit(Add('run/weights.bin', bytes(1000)), Add('run/step.txt', b'1'))
-commit(Delete('run/'), hub.CommitOperationCopy('run/weights.bin', 'run/weights.bin', first))
-assert api.file_exists(id, 'run/weights.bin'), 'it was deleted'
+commit(Add('run/step.txt', b'2'))
+for source in (first, None):
+    try:
+        commit(Delete('run/'), *(Copy(it, it, source) for it in ('run/weights.bin', 'run/step.txt')))
+    except hub.errors.HfHubHTTPError as error:
+        assert 'delete its other files by name' in str(error), error
+    assert api.file_exists(id, 'run/weights.bin'), 'it was deleted'
+commit(Add('note.txt', b''))
+# A folder can still be moved, in one commit or in two, after a look at its files.
+api.get_paths_info(id, 'run/weights.bin')
+commit(Copy('run/weights.bin', 'old/weights.bin'), Delete('run/'))
+commit(Copy('old/weights.bin', 'new/weights.bin'))
+hub.HfFileSystem().info(f'{id}/old/weights.bin')
+api.delete_folder('old', id)
+assert api.list_repo_files(id) == ['new/weights.bin', 'note.txt']
 ";
-    run_in(&[XET_1_5], &Deployment::embedded().await.unwrap(), PROGRAM).await.unwrap();
+    run_in(&RETRYING, &Deployment::embedded().await?, PROGRAM).await
+}
+
+#[tokio::test]
+async fn a_deletion_that_a_proxy_repeats_does_not_take_a_later_push() -> Result<()> {
+    const PROGRAM: &str = "\
+client = type(hub.utils.get_session())
+send = client.send
+def send_twice(self, request, **options):
+    if request.method != 'DELETE':
+        return send(self, request, **options)
+    client.send = send
+    first = send(self, request, **options)
+    api.create_repo(id)
+    commit(Add('later.txt', b'later'))
+    # As a proxy has it, which is after the library has given it an id.
+    assert self._transport.handle_request(request).status_code == 503
+    return first
+client.send = send_twice
+api.delete_repo(id)
+assert read('later.txt') == b'later'
+for _ in range(2):
+    api.delete_repo(id)
+    api.create_repo(id)
+";
+    run_in(&RETRYING, &Deployment::embedded().await?, PROGRAM).await
 }
 
 pub(crate) async fn an_upload_that_changes_nothing_makes_no_commit(on: &Deployment) -> Result<()> {

@@ -631,3 +631,25 @@ async fn a_readers_duplicate_has_the_weights_that_an_inline_pointer_names() -> R
     ensure!(std::fs::read(copy.path("old.bin"))? == weights(7));
     Ok(())
 }
+
+#[tokio::test]
+async fn an_owner_may_be_called_like_a_route() -> Result<()> {
+    let node = Node::options().start().await?;
+    for owner in ["content", "upload", "v2"] {
+        let (id, token) =
+            (format!("{owner}/model"), node.operator.run(&["token", "create", owner]).await?);
+        Client::new(&node.url).token(token.trim()).model(&id).create(false).await?;
+        Checkout::with(&node, &id, token.trim(), "").await?.push_note("first", "").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_commit_makes_a_folder_that_gits_check_takes_for_its_list_of_submodules() -> Result<()> {
+    let it = Native::start().await?;
+    for path in [".gitmodules/x", "a/.GitModules/b/x"] {
+        ensure!(status(it.model.commit("main", &[Edit::Inline(path, b"x")]).await) == 400);
+    }
+    it.model.commit("main", &[Edit::Inline("a/.gitmodules", b"")]).await?;
+    it.clone("").await?.run(IS_SOUND).await.map(drop)
+}
