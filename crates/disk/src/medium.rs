@@ -1,6 +1,7 @@
 //! What a holder keeps its files on.
 
 use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -39,7 +40,11 @@ impl Medium {
             TryLockError::Error(error) => wrong(error.to_string()),
         })?;
         // On a disk that another program has filled, this makes the room to open it.
-        let reserve = Arc::new(Reserve::keep_in(path).map_err(|error| wrong(error.to_string()))?);
+        let reserve = match Reserve::keep_in(path) {
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem => Reserve::of(path),
+            kept => kept,
+        };
+        let reserve = Arc::new(reserve.map_err(|error| wrong(error.to_string()))?);
         let (bucket, measured) = (Arc::new(DirectoryBucket::open_uncached(path)?), reserve.clone());
         let space = move || {
             let _held_by_this_closure = &lock;

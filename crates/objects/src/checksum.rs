@@ -26,11 +26,10 @@ pub enum Checksum {
     /// `Content-MD5`, which every S3 server verifies.
     #[default]
     Md5,
-    /// `x-amz-checksum-crc64nvme`, which costs far less. Amazon verifies it, but a server that does
-    /// not know it accepts any body.
+    /// `x-amz-checksum-crc64nvme`, which costs far less. A server that does not know it accepts any
+    /// body, so `Content-MD5` goes with it until a reply has repeated it.
     // A debug build stored a GB in 3.5 processor seconds with it, and in 5.2 with MD5. It is off
-    // because a checksum that is ignored looks exactly like one that is verified. Choose it if you
-    // know that your server verifies it (journal/trash.md).
+    // because a server that ignores it is sent both. Choose it if yours verifies it (journal/trash.md).
     Crc64Nvme,
 }
 

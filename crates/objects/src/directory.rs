@@ -38,7 +38,8 @@ struct Directory {
     root: PathBuf,
     /// What `root` led to at first. It leads elsewhere once its disk has been unmounted.
     opened_root: File,
-    staging: Mutex<Staging>,
+    /// `None` if the file system was read-only, until a write finds that it no longer is.
+    staging: Mutex<Option<Staging>>,
     /// Folders known to be durable. That one exists is not enough: its maker may not have synced.
     durable_folders: Mutex<HashSet<PathBuf>>,
     disk: Disk,
@@ -59,7 +60,8 @@ impl DirectoryBucket {
         Self::open_with(root.as_ref(), true)
     }
 
-    /// The same, but no object stays in the kernel's cache, and every read comes from the disk itself.
+    /// The same, but no object stays in the kernel's cache, and every read comes from the disk itself. It also
+    /// opens a folder whose file system has turned read-only.
     pub fn open_uncached(root: impl AsRef<Path>) -> Result<Self> {
         Self::open_with(root.as_ref(), false)
     }
@@ -185,7 +187,12 @@ impl Directory {
         let root = std::path::absolute(root)?;
         fs::create_dir_all(root.join(STAGING))?;
         let (reserve, heir) = (Reserve::of(&root)?, FileOwner::of(&root)?);
-        let (staging, opened_root) = (Mutex::new(Staging::make(&root, &heir)?), File::open(&root)?);
+        let staging = match Staging::make(&root, &heir) {
+            // A failing disk may have the last copy of something.
+            Err(error) if error.kind() == ErrorKind::ReadOnlyFilesystem && !is_cached => None,
+            made => Some(made?),
+        };
+        let (staging, opened_root) = (Mutex::new(staging), File::open(&root)?);
         make_private(&opened_root)?;
         let durable_folders = Mutex::new(HashSet::from([root.clone()]));
         let disk = Disk::new();
@@ -196,7 +203,7 @@ impl Directory {
         let folder = path.parent().expect("objects lie within the root");
         let _if_short = self.disk.begin_write(payload.content_length());
         self.make_folder(folder)?;
-        let aside = self.staging.lock().new_name();
+        let aside = self.name_aside()?;
         let durably = !fault::planted("BUG_SKIP_FSYNC");
         let stored = File::create_new(&aside).and_then(|mut file| {
             self.heir.give(&file)?;
@@ -227,11 +234,15 @@ impl Directory {
         }
         self.durable_folders.lock().retain(|folder| *folder == self.root);
         let mut staging = self.staging.lock();
-        if !staging.path.try_exists()? {
-            *staging = Staging::make(&self.root, &self.heir)?;
+        if !staging.as_ref().map_or(Ok(false), |it| it.path.try_exists())? {
+            *staging = Some(Staging::make(&self.root, &self.heir)?);
         }
         drop(staging);
         self.put(path, payload, None)
+    }
+
+    fn name_aside(&self) -> io::Result<PathBuf> {
+        self.staging.lock().as_ref().map(Staging::new_name).ok_or(ErrorKind::NotFound.into())
     }
 
     fn read_range(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
@@ -248,7 +259,7 @@ impl Directory {
 
     /// Tells a bad sector from a disk that is out of reach, whose objects may all be sound.
     fn takes_writes(&self) -> bool {
-        let probe = self.staging.lock().new_name();
+        let Ok(probe) = self.name_aside() else { return false };
         let written = File::create_new(&probe)
             .and_then(|file| file.write_all_at(&[0], 0).and_then(|()| file.sync_data()));
         fs::remove_file(&probe).and(written).is_ok()

@@ -5,8 +5,10 @@ use crate::log_copies::{ETCD_ADDRESSES, LASTING_LOGS};
 use crate::markers::MARKERS;
 use crate::owner::CLAIMS;
 
-/// The topics whose entries never get other bytes.
-const WRITTEN_ONCE: &[&str] = &["backups", "backup-parts", "files", "blocks"];
+/// The topics that only workers write.
+const BACKUPS: &[&str] = &["backups", "backup-parts"];
+/// The other topics whose entries never get other bytes.
+const WRITTEN_ONCE: &[&str] = &["files", "blocks"];
 /// The log of own disks, which is not copied between cells.
 const DISKS: &str = "disks";
 
@@ -19,6 +21,8 @@ pub enum Protection {
     FromRemoval,
     /// Remove it, or give it other bytes.
     FromChange,
+    /// Write it at all. A restore would take a new one, or a later version at a place that lacks it, for true.
+    FromWriting,
 }
 
 impl Protection {
@@ -29,6 +33,7 @@ impl Protection {
             None if name.starts_with(DELETIONS) && !name.starts_with(PROOF) => Self::FromChange,
             None if name.starts_with(CLAIMS) => Self::FromRemoval,
             None | Some(ETCD_ADDRESSES) => Self::None,
+            Some(topic) if BACKUPS.contains(&topic) => Self::FromWriting,
             Some(topic) if WRITTEN_ONCE.contains(&topic) => Self::FromChange,
             Some(topic) if topic == DISKS || LASTING_LOGS.contains(&topic) => Self::FromRemoval,
             Some(_) => Self::None,

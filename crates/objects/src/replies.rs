@@ -1,7 +1,7 @@
 //! Reads in S3's replies what `object_store` passes over.
 //!
 //! It takes any XML in a 200 for the last page of a listing, an error included. It does not read
-//! `IsTruncated`, drops the headers of a DELETE, and cannot be told not to repeat one request.
+//! `IsTruncated`, drops the headers of a write, and cannot be told not to repeat one request.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,13 +12,30 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 
+const CRC: &str = "x-amz-checksum-crc64nvme";
+
 /// Adds the checks to the HTTP clients of another connector.
 #[derive(Debug)]
 pub(crate) struct CheckedReplies<C> {
     pub(crate) inner: C,
-    /// Whether the latest write made a version of its object.
-    pub(crate) is_versioned: Arc<AtomicBool>,
+    pub(crate) habits: Arc<Habits>,
 }
+
+/// What the latest writes have shown of a bucket.
+#[derive(Debug, Default)]
+pub(crate) struct Habits {
+    pub(crate) is_versioned: AtomicBool,
+    /// A server that verifies that checksum repeats it in its reply.
+    pub(crate) knows_crc: AtomicBool,
+}
+
+/// The extension of a PUT that fails if the bucket says that it will delete the object.
+#[derive(Clone)]
+pub(crate) struct MustLast;
+
+/// What that failure says.
+pub(crate) const EXPIRES: &str =
+    "a lifecycle rule of the bucket would delete this object; remove that rule";
 
 /// The extension of a request that must not be sent again if it fails.
 #[derive(Clone)]
@@ -26,8 +43,8 @@ pub(crate) struct NoRetry;
 
 impl<C: HttpConnector> HttpConnector for CheckedReplies<C> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let (inner, is_versioned) = (self.inner.connect(options)?, self.is_versioned.clone());
-        Ok(HttpClient::new(CheckedReplies { inner, is_versioned }))
+        let (inner, habits) = (self.inner.connect(options)?, self.habits.clone());
+        Ok(HttpClient::new(CheckedReplies { inner, habits }))
     }
 }
 
@@ -53,6 +70,8 @@ impl CheckedReplies<HttpClient> {
         // The same client fetches a role's credentials, with requests that have no such header.
         let is_write =
             !request.method().is_safe() && request.headers().contains_key("x-amz-content-sha256");
+        let has_crc = request.headers().contains_key(CRC);
+        let must_last = request.extensions().get::<MustLast>().is_some();
         let response = self.inner.execute(request).await?;
         if !response.status().is_success() || !(is_listing || is_write) {
             return Ok(response);
@@ -66,9 +85,16 @@ impl CheckedReplies<HttpClient> {
         if is_listing {
             check_page(&xml).map_err(final_failure)?;
         } else {
+            if let Some(rule) = head.headers.get("x-amz-expiration").filter(|_| must_last) {
+                let rule = String::from_utf8_lossy(rule.as_bytes());
+                return Err(final_failure(format!("{EXPIRES} ({rule})")));
+            }
+            if has_crc {
+                self.habits.knows_crc.store(head.headers.contains_key(CRC), Relaxed);
+            }
             // While versioning is suspended, the id is "null", and a DELETE frees what it names.
             let is_versioned = head.headers.get("x-amz-version-id").is_some_and(|id| id != "null");
-            if !self.is_versioned.swap(is_versioned, Relaxed) && is_versioned {
+            if !self.habits.is_versioned.swap(is_versioned, Relaxed) && is_versioned {
                 tracing::warn!(
                     "a cell's bucket has versioning on, so collection frees nothing there"
                 );

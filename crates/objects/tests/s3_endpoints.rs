@@ -103,3 +103,53 @@ async fn an_entry_of_a_log_waits_behind_no_pack() {
         _ = join_all((0..2 * turns).map(|_| bucket.put("ab/pack", "bytes".into()))) => unreachable!(),
     }
 }
+
+/// A bucket whose endpoint takes every request and adds this header to its reply, and each request's head.
+fn taking_all(header: &'static str) -> (S3Bucket, std::sync::mpsc::Receiver<String>) {
+    let (listener, (heads, heard)) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), std::sync::mpsc::channel());
+    let endpoint = Some(format!("http://{}", listener.local_addr().unwrap()));
+    std::thread::spawn(move || {
+        for mut connection in listener.incoming().flatten() {
+            let lines = BufReader::new(&connection).lines().map_while(Result::ok);
+            heads.send(lines.take_while(|it| !it.is_empty()).collect()).ok();
+            let _gone = write!(
+                connection,
+                "HTTP/1.1 200 OK\r\netag: x\r\nconnection: close\r\n{header}\r\n\r\n"
+            );
+        }
+    });
+    let (access_key_id, secret_access_key) = (Some("key".into()), Some("secret".into()));
+    let (bucket, checksum) = ("cell".into(), tessera_objects::Checksum::Crc64Nvme);
+    let settings = S3Settings {
+        bucket,
+        endpoint,
+        access_key_id,
+        secret_access_key,
+        checksum,
+        ..Default::default()
+    };
+    (S3Bucket::new(settings).unwrap(), heard)
+}
+
+#[tokio::test]
+async fn a_server_gets_md5_too_until_it_has_shown_that_it_knows_the_cheaper_checksum() {
+    for (header, needs_md5) in [("server: old", true), ("x-amz-checksum-crc64nvme: A=", false)] {
+        let (bucket, heard) = taking_all(header);
+        for expected in [true, needs_md5] {
+            bucket.put("0a/pack", "".into()).await.unwrap();
+            assert_eq!(heard.recv().unwrap().contains("content-md5:"), expected, "{header}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_pack_that_a_lifecycle_rule_would_delete_is_not_taken_for_stored() {
+    let (bucket, _heard) = taking_all("x-amz-expiration: expiry-date=\"soon\", rule-id=\"tidy\"");
+    let refusal = bucket.put("0a/pack", "".into()).await;
+    assert!(
+        matches!(&refusal, Err(Error::Misconfigured { cause }) if cause.contains("tidy")),
+        "{refusal:?}"
+    );
+    bucket.put("markers/progress/1", "".into()).await.unwrap();
+}

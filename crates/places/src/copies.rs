@@ -63,15 +63,17 @@ impl PlacesBucket {
         only_tombstones: bool,
     ) -> Attempt<Answer<Listing>> {
         let (mut listing, mut after, mut is_believed) = (Listing::new(), String::new(), true);
+        let mut has_restarted = false;
         loop {
             let call = Call::List { prefix: prefix.to_owned(), after, only_tombstones };
             let answer = self.call(view, member, call).await?;
             let Outcome::Page(page, next) = answer.value else { return Err(unexpected()) };
             listing.extend(page);
             is_believed &= answer.is_believed;
+            has_restarted |= answer.has_restarted;
             let Some(next) = next else {
                 let (member, floor) = (answer.member, answer.floor);
-                return Ok(Answer { member, is_believed, floor, value: listing });
+                return Ok(Answer { member, is_believed, has_restarted, floor, value: listing });
             };
             after = next;
         }

@@ -111,6 +111,14 @@ pub(crate) struct Reply {
     pub(crate) is_filled: bool,
     pub(crate) floor: u64,
     pub(crate) outcome: Outcome,
+    /// Whether it has just restarted, and so may have lost its last writes unseen. Release 0.4 leaves this out.
+    pub(crate) has_restarted: bool,
+}
+
+impl Reply {
+    pub(crate) fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(bytes).or_else(|_| postcard::from_bytes(&[bytes, &[0]].concat()))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

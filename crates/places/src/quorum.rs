@@ -30,7 +30,7 @@ pub(crate) const GRACE: Duration = Duration::from_millis(250);
 const LONG_GRACE: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(50);
 
-const DENIAL: &str = "removing a backup or an entry of the logs, or replacing one of their disks, \
+const DENIAL: &str = "writing a backup, removing one or an entry of the logs, or replacing one of their disks, \
                       needs TESSERA_DISK_DELETE_KEY";
 
 /// Calls go on after their caller has had enough answers. A frozen place holds no more memory than this.
@@ -99,14 +99,16 @@ pub(crate) struct Answer<T> {
     pub(crate) member: Member,
     /// Whether its word counts towards a quorum.
     pub(crate) is_believed: bool,
+    /// Whether a read had better hear one more place for it.
+    pub(crate) has_restarted: bool,
     pub(crate) floor: u64,
     pub(crate) value: T,
 }
 
 impl<T> Answer<T> {
     pub(crate) fn map<U>(self, change: impl FnOnce(T) -> U) -> Answer<U> {
-        let Self { member, is_believed, floor, value } = self;
-        Answer { member, is_believed, floor, value: change(value) }
+        let Self { member, is_believed, has_restarted, floor, value } = self;
+        Answer { member, is_believed, has_restarted, floor, value: change(value) }
     }
 }
 
@@ -329,10 +331,10 @@ impl PlacesBucket {
         let may_use_reserve = Reserve::is_open() || proposal.is_some();
         let request = encode(&Request { list, proposal, floor, may_use_reserve, call });
         let reply = self.deliver(member, request).await.and_then(|reply| {
-            postcard::from_bytes(&reply).map_err(|_| unavailable("its answer cannot be read"))
+            Reply::decode(&reply).map_err(|_| unavailable("its answer cannot be read"))
         });
         let failed = |cause| unavailable(format!("disk {}: {cause}", member.disk));
-        let Reply { is_proved, is_filled, floor, outcome } =
+        let Reply { is_proved, is_filled, floor, outcome, has_restarted } =
             reply.map_err(|error| match error {
                 Error::Unavailable { cause } => failed(cause),
                 error => failed(error.to_string()),
@@ -354,6 +356,7 @@ impl PlacesBucket {
             value => Ok(Answer {
                 member: member.clone(),
                 is_believed: is_proved && is_filled,
+                has_restarted,
                 floor,
                 value,
             }),
@@ -403,10 +406,13 @@ impl PlacesBucket {
     {
         let list = view.list.as_ref().expect("there is no attempt without a list");
         let needed = if self.0.accepts_loss.load(SeqCst) { 0 } else { list.to_meet_every_write() };
+        let is_sure = |answers: &[Answer<T>]| {
+            answers.iter().filter(|it| it.is_believed && !it.has_restarted).count() >= needed
+        };
         let grace = |answers: &[Answer<T>]| match believed(answers) {
             count if count < needed => None,
             _ if self.0.is_restoring => Some(self.grace_in_restore(list, answers)),
-            count => Some(if count >= COPIES { Duration::ZERO } else { GRACE }),
+            count => Some(if count >= COPIES && is_sure(answers) { Duration::ZERO } else { GRACE }),
         };
         let gathered = gather(Vec::from_iter(list.members.iter().map(ask)), grace).await;
         if self.0.is_restoring {

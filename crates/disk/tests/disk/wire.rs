@@ -55,7 +55,7 @@ impl PlaceLink for Place {
 }
 
 #[tokio::test]
-async fn the_first_key_adds_to_logs_and_backups_and_takes_nothing_from_them() {
+async fn the_first_key_adds_to_logs_but_not_to_backups_and_takes_nothing_from_them() {
     let rig = Rig::over_the_wire(server_settings(), client_settings()).await;
     let members = |numbers: [usize; 3]| {
         Vec::from_iter(numbers.map(|number| {
@@ -74,8 +74,16 @@ async fn the_first_key_adds_to_logs_and_backups_and_takes_nothing_from_them() {
     let is_denied = |error: tessera_objects::Error| error.to_string().contains("DELETE_KEY");
     for name in ["markers/backups/1", "markers/backup-parts/1.0", "markers/files/1", "deletions/1"]
     {
+        let is_backup = name.contains("backup");
         for _ in 0..2 {
-            gateway.put(name, "kept".into()).await.unwrap();
+            assert_eq!(
+                gateway.put(name, "kept".into()).await.err().map(is_denied),
+                is_backup.then_some(true)
+            );
+        }
+        if is_backup {
+            assert!(worker.get(name, 0..9).await.is_err());
+            worker.put(name, "kept".into()).await.unwrap();
         }
         assert!(gateway.put(name, "gone".into()).await.is_err_and(is_denied));
         assert!(gateway.delete(name).await.is_err_and(is_denied));

@@ -8,8 +8,9 @@ mod files;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,6 +18,7 @@ use quick_cache::sync::Cache;
 use tessera_objects::{Bucket, Error, Protection, Result};
 use tessera_runtime::{KeyedMutex, Reserve, fault};
 use tokio::sync::RwLock;
+use tokio::time::Instant;
 
 use self::files::Files;
 use crate::list::can_be_places;
@@ -28,11 +30,13 @@ const CHECKED_BYTES: u64 = 16 << 20;
 /// Every node reads the claims and each etcd group's checkpoint. Entries that are as short stay in memory.
 const SHORT_BYTES: usize = 256;
 const SHORT_ENTRIES: usize = 4096;
+/// A worker compares a place that has restarted with the others well within this time.
+const TIME_TO_CATCH_UP: Duration = Duration::from_secs(30);
 
 /// What the sender of a request has shown that it may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sender {
-    /// It may add entries, and change those that have no [`Protection`].
+    /// It may add entries other than backups, and change those that have no [`Protection`].
     Writer,
     /// It may do anything.
     Deleter,
@@ -51,6 +55,8 @@ struct Inner {
     short: Cache<String, (Entry, Bytes)>,
     /// False at first, and after a failure that may have left the files other than `index` says.
     is_loaded: AtomicBool,
+    /// When it was first loaded, if it was a place's then.
+    restarted_at: OnceLock<Option<Instant>>,
     names: KeyedMutex<String>,
 }
 
@@ -58,9 +64,9 @@ struct Inner {
 impl Shelf {
     /// The shelf of the disk with this id, under `places/` in its `bucket`. It is read at the first request.
     pub fn new(bucket: Arc<dyn Bucket>, disk: &str) -> Self {
-        let (standing, index, is_loaded, names) = Default::default();
+        let (standing, index, is_loaded, restarted_at, names) = Default::default();
         let (files, short) = (Files::new(bucket, disk), Cache::new(SHORT_ENTRIES));
-        Self(Arc::new(Inner { files, standing, index, short, is_loaded, names }))
+        Self(Arc::new(Inner { files, standing, index, short, is_loaded, restarted_at, names }))
     }
 
     /// Answers a request that a [`PlaceLink`](crate::PlaceLink) has delivered. `is_proved` says whether
@@ -88,7 +94,7 @@ impl Shelf {
             Ok(Err(error)) => Outcome::Failed(error.to_string()),
             Err(error) => Outcome::Failed(error.to_string()),
         };
-        encode(&Reply { is_proved, is_filled: false, floor: 0, outcome })
+        encode(&Reply { is_proved, is_filled: false, floor: 0, outcome, has_restarted: false })
     }
 }
 
@@ -105,6 +111,7 @@ impl Inner {
             if !self.is_loaded.load(SeqCst) {
                 *changing = self.files.read_standing().await?;
                 *self.index.lock() = self.files.read_index().await?;
+                self.restarted_at.get_or_init(|| changing.joined.map(|_| Instant::now()));
                 self.is_loaded.store(true, SeqCst);
             }
             let new = after(&changing, &request, sender);
@@ -123,7 +130,9 @@ impl Inner {
             true => self.perform(&standing, request, sender).await?,
             false => Outcome::Refused(standing.clone()),
         };
-        Ok(Reply { is_proved, is_filled, floor: standing.floor, outcome })
+        let restarted_at = self.restarted_at.get().copied().flatten();
+        let has_restarted = restarted_at.is_some_and(|at| at.elapsed() < TIME_TO_CATCH_UP);
+        Ok(Reply { is_proved, is_filled, floor: standing.floor, outcome, has_restarted })
     }
 
     async fn perform(
@@ -229,6 +238,7 @@ impl Inner {
     async fn would_destroy(&self, name: &str, entry: &Entry, body: &Bytes) -> Result<bool> {
         Ok(match Protection::of(name) {
             Protection::None => false,
+            Protection::FromWriting => true,
             _ if entry.content.is_none() => true,
             Protection::FromRemoval => false,
             Protection::FromChange => {

@@ -19,6 +19,8 @@ pub(crate) enum State {
     Frozen,
     /// A request takes ten seconds to arrive.
     Slow,
+    /// It takes a tenth of a second.
+    Far,
     /// Requests and answers are lost, or are late by up to a minute.
     Unreliable,
 }
@@ -62,8 +64,8 @@ impl PlaceLink for Link {
             State::Up => Ok(answer.await),
             State::Down => lost(),
             State::Frozen => std::future::pending().await,
-            State::Slow => {
-                sleep(Duration::from_secs(10)).await;
+            State::Slow | State::Far => {
+                sleep(Duration::from_millis(if state == State::Far { 100 } else { 10_000 })).await;
                 Ok(answer.await)
             }
             State::Unreliable => {

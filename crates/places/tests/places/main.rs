@@ -343,3 +343,23 @@ fn places_are_on_different_machines_and_spread_over_the_zones() {
     assert_eq!(choose(&all, &present), present);
     assert_eq!(numbers(choose(&all[..34], &present)), "00 05 13 17 25");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_place_that_has_restarted_without_its_last_write_hides_no_entry() {
+    let cluster = Cluster::new(5).await;
+    cluster.set([3, 4], State::Down);
+    put(&cluster.client(), "entry", "kept").await.unwrap();
+    settle().await;
+    for file in cluster.disks[0].entries().await {
+        cluster.disks[0].files.delete(&file).await.unwrap();
+    }
+    cluster.disks[0].restart();
+    cluster.set([3, 4], State::Up);
+    cluster.set([1, 2], State::Far);
+    assert_eq!(get(&cluster.client(), "entry").await.unwrap().as_deref(), Some("kept"));
+
+    sleep(Duration::from_secs(60)).await;
+    let began = Instant::now();
+    get(&cluster.client(), "absent").await.unwrap();
+    assert_eq!(began.elapsed(), Duration::ZERO);
+}

@@ -207,3 +207,14 @@ async fn a_server_in_a_container_must_be_told_its_machine() -> Result<()> {
     ensure!(!refusal.status.success() && said.contains("--machine"), "{said}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_disk_that_has_turned_read_only_still_serves_its_copies_after_a_restart() -> Result<()> {
+    const SCRIPT: &str = r#"
+        mount --bind "$DISK" "$DISK" && mount -o remount,bind,ro "$DISK" && exec "$0" "$@""#;
+    let mut disks = DiskServers::start(3).await?;
+    let (_node, model) = store_on(&disks, &[]).await?;
+    restart_after(&mut disks, SCRIPT).await?;
+    disks.servers[1..].iter_mut().for_each(|it| it.kill());
+    ensure_files(&model, 0..FILES).await
+}
