@@ -303,6 +303,8 @@ paths:
       - { name: name, in: path, required: true, schema: { type: string }, example: models/ada/llama }
     get:
       summary: When a repository was deleted, or else its purged files that can be brought back
+      parameters:
+        - { name: within_seconds, in: query, description: Also list as `lost` the files that went so recently and cannot come back, schema: { type: integer } }
       responses:
         "200":
           description: Done
@@ -317,16 +319,17 @@ paths:
                     items:
                       type: object
                       properties: { sha256: { type: string }, size: { type: integer }, path: { type: [string, "null"] }, purged_at: { type: integer }, is_blocked: { type: boolean } }
+                  lost: { type: array, items: { type: object, properties: { sha256: { type: string }, path: { type: [string, "null"] } } } }
         default: { $ref: "#/components/responses/Error" }
     post:
       summary: Bring back these files, or without `files` the repository
       requestBody:
         required: true
-        content: { application/json: { schema: { type: object, properties: { files: { type: array, maxItems: 50, items: { type: string } } } } } }
+        content: { application/json: { schema: { type: object, properties: { files: { type: array, maxItems: 50, items: { type: string } }, give_up: { type: boolean } } } } }
       responses:
         "200":
-          description: Done. A repository's blocked files stay behind
-          content: { application/json: { schema: { type: object, properties: { blocked: { type: array, items: { type: string } }, doubted_tokens: { type: array, items: { type: string } } } } } }
+          description: Done. A repository's blocked files stay behind, and with `give_up` its lost ones
+          content: { application/json: { schema: { type: object, properties: { blocked: { type: array, items: { type: string } }, lost: { type: array, items: { type: object, properties: { sha256: { type: string }, path: { type: [string, "null"] } } } }, doubted_tokens: { type: array, items: { type: string } } } } } }
         default: { $ref: "#/components/responses/Error" }
   /api/usage:
     get:

@@ -57,15 +57,21 @@ proctype write() {
 }
 
 proctype read() {
-  byte before;
+  byte before, found;
   before = acknowledged;
-#ifndef BUG_FENCED_NAME_IS_READ
-  lookUp();
-#endif
   if
+  :: atomic { old == fenced -> found = inOld };   /* a download, which then looks at the heir */
+     if
 #ifdef BUG_FENCED_NAME_IS_READ
-  :: atomic { old == fenced -> assert(inOld >= before) }
+     :: assert(found >= before)
 #endif
+     :: copy == pending -> assert(found >= before)
+     :: copy != pending
+     fi
+  :: skip
+  fi;
+  lookUp();
+  if
   :: atomic { old == alive -> assert(inOld >= before) }
   :: atomic { old == moved -> assert(copy == named) }
   :: atomic { copy == named -> assert(inCopy >= before) }

@@ -14,4 +14,5 @@
 
 **Cost.** One more read in a batch that skips a file. A client that asks twice keeps that file from prunes for a day.
 
-**What is left.** If the file is new or purged, the first upload is a real one, and the first commit still ends the wait of both.
+**Later.** If the file was new or purged, the first upload was a real one, and the first commit still ended the wait of both. A real upload now takes the second record too, at one more read.
+A new file's first upload has no record, so a prune takes any upload from before its first commit for a further one. The test is `a_prune_leaves_a_new_or_purged_file_for_its_second_uploader`.

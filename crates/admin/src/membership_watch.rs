@@ -167,6 +167,10 @@ impl Admin {
             tracing::warn!(%error, "the upgrade of the repositories has not finished yet");
             sleep(OWNER_CHECK).await;
         }
+        while let Err(error) = self.pruner.finish_upgrade().await {
+            tracing::warn!(%error, "the upgrade of the pruned files has not finished yet");
+            sleep(OWNER_CHECK).await;
+        }
     }
 
     /// Reads the heartbeats, and publishes the list if that changes it or `takes_over`.

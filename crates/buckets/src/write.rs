@@ -13,7 +13,7 @@ use tessera_accounts::Access;
 use tessera_keyspace::{Change, Condition, Content, Custody, Headers, Held, Keyspace, Object};
 use tessera_metadata::Transaction;
 use tessera_runtime::{ErrorKind, Reserve, Timestamp};
-use tessera_store::{Count, Error as StoreError, FileId, PinnedFile, Reservation};
+use tessera_store::{Count, Error as StoreError, FileId, Growth, PinnedFile, Reservation};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
@@ -283,7 +283,7 @@ impl Bucket {
             None => None,
         };
         let changes = [change];
-        hold(|| async {
+        let write = hold(|| async {
             let also = also().await?;
             self.require_writer().await?;
             match keys.change(&changes, also.clone()).await.map_err(Error::from) {
@@ -294,7 +294,10 @@ impl Bucket {
                 }
                 changed => changed,
             }
-        })
-        .await
+        });
+        match changes[0].is_unpaid() {
+            true => shared.store.with_room_for_history(repository, Growth::Addition, write).await,
+            false => write.await,
+        }
     }
 }

@@ -78,7 +78,7 @@ impl Catalog {
     pub async fn meet(&self, name: &RepositoryName) {
         if self.likely_id(name).is_none() {
             // That read will meet any error again.
-            self.lookup_with_guide(name).await.ok();
+            self.lookup_with_guide(name, true).await.ok();
         }
     }
 
@@ -86,14 +86,17 @@ impl Catalog {
         Key::new(self.name_key(name).partition()).with(name.to_string())
     }
 
-    /// Like [`Self::lookup`], and follows the name's guide.
+    /// Like [`Self::lookup`], and follows the name's guide. A download does not wait for a rename.
     pub(crate) async fn lookup_with_guide(
         &self,
         name: &RepositoryName,
+        is_a_download: bool,
     ) -> Result<Option<Repository>> {
         let keys = (self.name_key(name), IfSound(self.guide_key(name)));
         let (found, guide) = self.metadata.get_together(keys).await?;
-        if found.as_ref().is_some_and(|it| it.value.fenced_for.is_some()) {
+        if let Some(heir) = found.as_ref().and_then(|it| it.value.fenced_for)
+            && !(is_a_download && self.is_undecided(heir).await?)
+        {
             return self.lookup(name).await;
         }
         self.follow_guide(guide);

@@ -1,8 +1,9 @@
-//! Counts what an account's commits, trees and refs take in the metadata store, for its quota.
+//! Counts what an account's commits, trees, refs and keys take in the metadata store, for its quota.
 
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
+use tessera_keyspace::KeyRecord;
 use tessera_metadata::{Key, Metadata, Partition, Record};
 use tessera_store::{HistorySize, RepositoryId, Result, Retired};
 
@@ -31,17 +32,27 @@ pub(crate) struct Tally<'a> {
 
 impl Tally<'_> {
     pub(crate) async fn add<R: Record + Send + 'static>(&mut self) -> Result<()> {
+        self.add_by(|key: &Key<R>, record| {
+            let value = postcard::to_stdvec(record).expect("records serialize");
+            (R::TABLE.len() + key.suffix().len() + value.len()) as u64
+        })
+        .await
+    }
+
+    async fn add_by<R: Record + Send + 'static>(
+        &mut self,
+        size: fn(&Key<R>, &R) -> u64,
+    ) -> Result<()> {
         let mut records = self.metadata.scan_all(Key::<R>::new(self.partition).with(&self.start));
         while let Some((key, record)) = records.try_next().await? {
             let id = RepositoryId::leading(key.suffix());
             let Some(&state) = id.and_then(|id| self.ids.get(&id)) else { continue };
-            let value = postcard::to_stdvec(&record.value).expect("records serialize");
             let HistorySize { live_bytes, renamed_bytes, deleted_bytes, records } = &mut self.size;
             *match state {
                 State::Named => live_bytes,
                 State::Renamed => renamed_bytes,
                 State::Unnamed => deleted_bytes,
-            } += (R::TABLE.len() + key.suffix().len() + value.len()) as u64;
+            } += size(&key, &record.value);
             *records = records.saturating_add(1);
         }
         Ok(())
@@ -85,5 +96,9 @@ pub(crate) async fn count(
     tally.add::<TagMessage>().await?;
     tally.add::<TagObject>().await?;
     tally.add_git_records().await?;
+    let of_key = |key: &_, it: &KeyRecord| {
+        it.0.as_ref().map_or(0, |object| object.unpaid_bytes(&KeyRecord::name_in(key)))
+    };
+    tally.add_by(of_key).await?;
     Ok(tally.size)
 }

@@ -113,12 +113,13 @@ impl Catalog {
         let (began, (commit, [mut first, mut second])) = (Instant::now(), meanings(revision));
         let mut means_default = revision == DEFAULT_BRANCH;
         let may_be_an_id = !means_default && revision.bytes().all(|it| it.is_ascii_hexdigit());
-        let name_key = self.name_key(name);
+        let (name_key, is_a_download) =
+            (self.name_key(name), path.is_some_and(|it| !it.is_empty()));
         let mut guess = self.memory.likely_ids.get(name);
         for _ in 0..MAX_ATTEMPTS {
             let Some(id) = guess.filter(|_| first.fits_a_key()) else {
                 let found = match path {
-                    Some(_) => self.lookup_with_guide(name).await?,
+                    Some(_) => self.lookup_with_guide(name, is_a_download).await?,
                     None => self.lookup(name).await?,
                 };
                 let Some(repository) = found else { return Ok(None) };
@@ -153,7 +154,9 @@ impl Catalog {
             let Some(repository) = record.map(|record| Repository::read(name, record)) else {
                 return Ok(None);
             };
-            if repository.fenced_for.is_some() {
+            if let Some(heir) = repository.fenced_for
+                && !(is_a_download && self.is_undecided(heir).await?)
+            {
                 guess = None;
                 continue;
             }

@@ -1,8 +1,9 @@
 //! The records of a rename. No transaction spans two names, so a pending copy takes the new one.
 //!
 //! Invariant (saved, fresh): the old incarnation is fenced from before its last reading until its successor
-//! (its *heir*) is named or abandoned, and nobody is shown a fenced record. Whoever finds one waits, abandons
-//! an heir that makes no progress, and then ends the old name or lifts the fence (`models/rename.pml`).
+//! (its *heir*) is named or abandoned, and only a download is shown a fenced record, if the heir then still has no
+//! name. Any other who finds one waits, abandons an heir that makes no progress, and then ends the old name or lifts
+//! the fence (`models/rename.pml`).
 
 use std::time::Duration;
 
@@ -118,6 +119,13 @@ impl Catalog {
             }
         }
         Ok(None)
+    }
+
+    /// Whether a rename to `heir` is still under way. If so, what has just been read behind its fence was current.
+    pub async fn is_undecided(&self, heir: RepositoryId) -> Result<bool> {
+        let keys = (heir.key::<Pending>(), heir.key::<Inherited>());
+        let (pending, inherited) = self.metadata.get_together(keys).await?;
+        Ok(inherited.is_none() && pending.is_some_and(|it| it.value.since.age() <= PATIENCE))
     }
 
     /// Takes one step towards the end of the fence in a record that was `seen`. Read it again afterwards.

@@ -12,7 +12,9 @@ use tessera_catalog::{CommitId, Error as CatalogError};
 use tessera_hub::Error as HubError;
 use tessera_hub::upstream::{Absent, Error as LegacyError};
 use tessera_runtime::{ErrorKind, OverBudget};
-use tessera_store::Error::{Blocked, HistoryOverQuota, OverQuota, Retired, UnfinishedOverQuota};
+use tessera_store::Error::{
+    Blocked, HistoryOverQuota, OverQuota, RenamesOverQuota, Retired, UnfinishedOverQuota,
+};
 
 /// Messages quote what clients sent, and must still fit in a header.
 const MAX_MESSAGE_CHARACTERS: usize = 600;
@@ -157,7 +159,10 @@ impl From<HubError> for Error {
                 reply.code = Some("Blocked")
             }
             HubError::Store(
-                OverQuota { .. } | HistoryOverQuota { .. } | UnfinishedOverQuota { .. },
+                OverQuota { .. }
+                | HistoryOverQuota { .. }
+                | RenamesOverQuota { .. }
+                | UnfinishedOverQuota { .. },
             )
             | HubError::Catalog(CatalogError::Store(OverQuota { .. })) => {
                 reply.code = Some(OVER_QUOTA)

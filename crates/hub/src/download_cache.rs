@@ -469,8 +469,10 @@ impl Hub {
         if let ((root @ None, None, None, _), ..) = &mut records {
             *root = remains.map(|it| Versioned { value: it.value.root, version: it.version });
         }
-        let ((_, retired, ..), ..) = &records;
-        if retired.as_ref().is_some_and(|retired| retired.value.is_fence) {
+        let ((_, retired, ..), ..) = &mut records;
+        if let Some(heir) = retired.take_if(|it| it.value.is_fence).and_then(|it| it.value.heir)
+            && !self.catalog.is_undecided(heir).await?
+        {
             Box::pin(self.catalog.find(repository)).await?;
             return Box::pin(self.check_with_purges(file, public)).await;
         }

@@ -19,7 +19,7 @@ use tessera_keyspace::{
 };
 use tessera_metadata::Transaction;
 use tessera_runtime::Reserve;
-use tessera_store::PinnedFile;
+use tessera_store::{Growth, PinnedFile};
 
 use crate::commit::too_large;
 use crate::concurrent_delete::leaves_doubt;
@@ -214,7 +214,11 @@ impl KeyCommit<'_> {
                 self.keys.commit(title, &changes, condition).await.map_err(CatalogError::from)?;
             Ok::<_, Error>(CommitId(last.0))
         });
-        let made = made.await;
+        let (store, id) = (&self.hub.store, self.keys.repository());
+        let made = match changes.iter().any(KeyChange::is_unpaid) {
+            true => store.with_room_for_history(id, Growth::Addition, Box::pin(made)).await,
+            false => made.await,
+        };
         if made.is_err() {
             for pinned in Vec::from_iter(puts.into_iter().filter_map(|(_, pinned)| pinned)) {
                 self.keys.roots().abandon(pinned).await;

@@ -97,6 +97,7 @@ pub use revision_lookup::EarlyLookup;
 pub use revocation_log::{Replayed, Revocation, RevokedRightsLog};
 pub use tessera_accounts::{Access, Caller, TokenId};
 pub use tessera_catalog::{DEFAULT_BRANCH, Kind, Repository, RepositoryName};
+pub use undelete::LeftOut;
 pub use upload::{Announced, Offers, Placement, UploadTicket};
 pub use upload_urls::UploadBatch;
 pub use usage::{RepositoryUsage, Usage};

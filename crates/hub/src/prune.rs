@@ -182,8 +182,9 @@ impl Hub {
     ) -> Result<Vec<OutdatedFile>> {
         let (repository, mut taken) = (prune.repository.clone(), Vec::new());
         self.finish_interrupted(&prune).await?;
-        // However these went, this prune would have taken them.
-        let restated = hold(|| self.store.restate_as_pruned(repository.id, &prune.absent)).await;
+        // If the audit log did not say how these went, it is enough that this prune would have taken them.
+        let restated =
+            hold(|| self.store.restate(repository.id, &prune.absent, PurgeKind::Prune)).await;
         self.explain_by_deletion(&repository, restated).await?;
         let by = prune.by.clone();
         let outcome = self.purge_outdated(prune, is_paused, &mut taken).await;

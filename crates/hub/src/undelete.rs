@@ -6,18 +6,30 @@
 //! no restore takes the deletion as the explanation of a file that it cannot read.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use tessera_catalog::{Deleted, Error as CatalogError, Pending, Repository, RepositoryName};
 use tessera_chunking::Sha256;
 use tessera_runtime::{Timestamp, fault};
-use tessera_store::{Blocked, Error as StoreError, FileEvent, Remains, RepositoryId, Root};
+use tessera_store::{
+    Blocked, Error as StoreError, FileEvent, PurgeKind, Purged, Remains, RepositoryId, Root,
+};
 
 use crate::concurrent_delete::says_retired;
 use crate::pending_copy::{PendingCopy, repeat};
 use crate::{Error, Hub, Result, hold};
 
 const FILES_AT_ONCE: usize = 8;
+
+/// The files without which a repository has come back.
+#[derive(Default)]
+pub struct LeftOut {
+    /// These are as if they had been purged.
+    pub blocked: Vec<Sha256>,
+    /// These are as if they had been pruned, so no commit looks whole without them.
+    pub lost: Vec<Sha256>,
+}
 
 #[tessera_runtime::boxed]
 impl Hub {
@@ -33,6 +45,16 @@ impl Hub {
         }
         let remains = hold(|| self.remains_of_purged(repository.id)).await?;
         Ok((repository, remains))
+    }
+
+    /// The files that were purged so recently, and have left nothing from which they could come back.
+    pub async fn forgotten_files(&self, id: RepositoryId, within: Duration) -> Result<Vec<Sha256>> {
+        let all = self.store.metadata().scan_all(id.key::<Purged>()).err_into::<StoreError>();
+        let recent = all.try_filter(|(_, it)| future::ready(it.value.at.age() <= within));
+        let mut files: BTreeSet<_> =
+            recent.map_ok(|(key, _)| Purged::file_in(&key)).try_collect().await?;
+        self.store.remains(id).await?.iter().for_each(|it| _ = files.remove(&it.sha256));
+        Ok(Vec::from_iter(files))
     }
 
     pub(crate) async fn remains_of_purged(&self, repository: RepositoryId) -> Result<Vec<Remains>> {
@@ -57,7 +79,7 @@ impl Hub {
                 let root = hold(|| self.store.root(id, sha256)).await?;
                 root.ok_or(StoreError::Unrecoverable { sha256: *sha256 })?;
             }
-            self.revive_all(id, &roots).await
+            self.revive_all(id, &roots, false).await.map(drop)
         };
         self.explain_by_deletion(&repository, undelete.await).await
     }
@@ -69,25 +91,37 @@ impl Hub {
         Ok(entries.into_iter().flatten().map(|entry| entry.value.sha256).collect())
     }
 
-    async fn revive_all(&self, id: RepositoryId, roots: &[(Sha256, Root)]) -> Result<()> {
+    /// Returns the files whose chunks are gone, if it `gives_up` those.
+    async fn revive_all(
+        &self,
+        id: RepositoryId,
+        roots: &[(Sha256, Root)],
+        gives_up: bool,
+    ) -> Result<Vec<Sha256>> {
         let sizes = Vec::from_iter(roots.iter().map(|(sha256, root)| (root.size, Some(*sha256))));
         hold(|| self.store.require_room(id, &sizes)).await?;
-        let revive = |place: usize| {
+        let revive = |place: usize| async move {
             let (sha256, root) = &roots[place];
-            Box::pin(hold(move || self.store.revive(id, sha256, root)))
+            match Box::pin(hold(move || self.store.revive(id, sha256, root))).await {
+                Err(Error::Store(StoreError::Unrecoverable { .. })) if gives_up => {
+                    Ok(Some(*sha256))
+                }
+                revived => revived.map(|()| None),
+            }
         };
-        stream::iter(0..roots.len()).map(revive).buffered(FILES_AT_ONCE).boxed().try_collect().await
+        let outcomes = stream::iter(0..roots.len()).map(revive).buffered(FILES_AT_ONCE).boxed();
+        outcomes.try_filter_map(future::ok).try_collect().await
     }
 
-    /// Brings back the last repository of this name, whole or not at all. Returns its blocked files, which
-    /// it leaves as if they had been purged.
-    pub async fn undelete(&self, name: &RepositoryName) -> Result<Vec<Sha256>> {
+    /// Brings back the last repository of this name, whole or not at all, unless it `gives_up` the files that are lost.
+    pub async fn undelete(&self, name: &RepositoryName, gives_up: bool) -> Result<LeftOut> {
         let deleted = &hold(|| self.catalog.find_deleted(name)).await?;
-        let (copy, mut blocked) = (PendingCopy::new(self, deleted.tombstone.id, name), Vec::new());
+        let copy = PendingCopy::new(self, deleted.tombstone.id, name);
+        let mut left_out = LeftOut::default();
         let make = async {
             hold(|| self.catalog.keep_pending(name, copy.id)).await?;
-            let fill = repeat(|| Box::pin(self.fill_from(deleted, copy.id)));
-            blocked = copy.renewing(Pending::RENEWAL, fill).await?;
+            let fill = repeat(|| Box::pin(self.fill_from(deleted, copy.id, gives_up)));
+            left_out = copy.renewing(Pending::RENEWAL, fill).await?;
             hold(|| self.store.log_undelete(copy.source, copy.id)).await?;
             if hold(|| self.catalog.standing_rule(copy.source)).await?.is_some() {
                 Box::pin(self.ending_rule_of(copy.source, async { Ok(()) })).await?;
@@ -102,12 +136,17 @@ impl Hub {
             Ok(_) => {
                 // Without this entry, a restore asks the operator.
                 self.log_effect(&[FileEvent::Named(copy.id)]).await.ok();
-                Ok(blocked)
+                Ok(left_out)
             }
         }
     }
 
-    async fn fill_from(&self, deleted: &Deleted, id: RepositoryId) -> Result<Vec<Sha256>> {
+    async fn fill_from(
+        &self,
+        deleted: &Deleted,
+        id: RepositoryId,
+        gives_up: bool,
+    ) -> Result<LeftOut> {
         let (Self { store, catalog, .. }, old) = (self, deleted.tombstone.id);
         let (mut roots, mut remains) =
             (store.last_roots(old).await?, self.remains_of_purged(old).await?);
@@ -115,17 +154,16 @@ impl Hub {
         let blocked = self.blocked_among(id, &Vec::from_iter(roots.keys().copied())).await?;
         purged.extend(&blocked);
         // A restore's tombstones lie beside their roots.
-        let left_out = BTreeMap::from_iter(purged.iter().filter_map(|it| roots.remove_entry(it)));
-        remains.retain(|it| !left_out.contains_key(&it.sha256));
+        let gone = BTreeMap::from_iter(purged.iter().filter_map(|it| roots.remove_entry(it)));
+        remains.retain(|it| !gone.contains_key(&it.sha256));
         let purged_at = Some(Timestamp::now());
-        remains.extend(left_out.into_iter().map(|(sha256, root)| Remains {
-            sha256,
-            root,
-            purged_at,
-        }));
+        remains.extend(gone.into_iter().map(|(sha256, root)| Remains { sha256, root, purged_at }));
 
         let mut roots = Vec::from_iter(roots);
-        self.revive_all(id, &roots).await?;
+        let lost = self.revive_all(id, &roots, gives_up).await?;
+        remains.retain(|it| lost.binary_search(&it.sha256).is_err());
+        let of_lost = roots.extract_if(.., |it| lost.binary_search(&it.0).is_ok());
+        remains.extend(of_lost.map(|(sha256, root)| Remains { sha256, root, purged_at }));
         roots.retain(|(_, root)| !root.inline);
         let dates = catalog.push_dates(old, &roots).await?;
         catalog
@@ -133,11 +171,12 @@ impl Hub {
             .await?;
         store.put_remains(id, &remains).await?;
         store.purge_like(old, id, &purged).await?;
+        store.purge_as(id, &lost, PurgeKind::Prune).await?;
         if let Some(upstream) = self.upstream() {
             let (theirs, holders) = (deleted.tombstone.as_on_the_hub(), [id]);
             hold(|| upstream.index_purge(&theirs, &holders, &purged)).await?;
         }
         catalog.copy_deleted(deleted, id).await?;
-        Ok(blocked)
+        Ok(LeftOut { blocked, lost })
     }
 }

@@ -75,6 +75,11 @@ pub struct Change<'a> {
 impl Change<'_> {
     /// How many one transaction has room for. Each takes up to ten writes that it needs, and 18 KiB.
     pub const AT_ONCE: usize = 48;
+
+    /// Whether it needs room in the allowance for its owner's history.
+    pub fn is_unpaid(&self) -> bool {
+        self.put.is_some_and(|(object, _)| object.unpaid_bytes(self.key) > 0)
+    }
 }
 
 /// Who makes a change.

@@ -53,6 +53,15 @@ pub struct Object {
 }
 
 impl Object {
+    /// About what its record under `key` takes in the metadata store, beyond what its size pays for in a quota.
+    pub fn unpaid_bytes(&self, key: &str) -> u64 {
+        const OTHER_FIELDS: usize = 128;
+        const BYTES_PER_PAID_BYTE: u64 = 4;
+        let headers: usize = self.headers.iter().map(|it| it.0.len() + it.1.len()).sum();
+        let record = (OTHER_FIELDS + key.len() + headers) as u64;
+        record.saturating_sub(self.size / BYTES_PER_PAID_BYTE)
+    }
+
     /// A file that was not written by S3, so that its MD5 is unknown. The `-` in its ETag says so.
     pub fn without_md5(sha256: Sha256, size: u64) -> Self {
         let (etag, modified) = (format!("{sha256:.32}-1"), Timestamp::now());
@@ -138,7 +147,8 @@ impl KeyRecord {
         repository.key().with(key)
     }
 
-    pub(crate) fn name_in(key: &Key<Self>) -> String {
+    /// The inverse of [`Self::key`].
+    pub fn name_in(key: &Key<Self>) -> String {
         String::from_utf8_lossy(&key.suffix()[size_of::<RepositoryId>()..]).into_owned()
     }
 }

@@ -5,6 +5,7 @@
 
 mod error;
 mod standing;
+mod upgrade;
 
 use std::time::Duration;
 

@@ -36,7 +36,11 @@ fn spell(error: &Error) -> S3Error {
         Error::Store(StoreError::WrongSize { .. }) => Code::IncompleteBody,
         Error::Store(StoreError::TooLarge) => Code::EntityTooLarge,
         // S3 has no quotas. This is Ceph's word.
-        Error::Store(StoreError::OverQuota { .. } | StoreError::UnfinishedOverQuota { .. }) => {
+        Error::Store(
+            StoreError::OverQuota { .. }
+            | StoreError::HistoryOverQuota { .. }
+            | StoreError::UnfinishedOverQuota { .. },
+        ) => {
             status = Some(StatusCode::FORBIDDEN);
             Code::Custom("QuotaExceeded".into())
         }

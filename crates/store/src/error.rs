@@ -56,7 +56,7 @@ pub enum Error {
     )]
     OverQuota { account: Arc<str>, limit: u64, used: u64, needed: u64 },
     #[error(
-        "storage quota exceeded: {account}'s commits, trees and tags take {used} of {limit} bytes. Delete a repository, or ask an operator to raise the quota"
+        "storage quota exceeded: {account}'s commits, trees and tags, with its tiny S3 objects, take {used} of {limit} bytes. Delete a repository or such objects, or ask an operator to raise the quota"
     )]
     HistoryOverQuota { account: Arc<str>, limit: u64, used: u64 },
     #[error(

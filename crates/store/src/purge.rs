@@ -230,11 +230,13 @@ impl Store {
         .await
     }
 
-    /// Makes those of these files' tombstones that are [`PurgeKind::Unstated`] say that a prune took them.
-    pub async fn restate_as_pruned(
+    /// Makes those of these files' tombstones that are [`PurgeKind::Unstated`] say what took them. The repository may be
+    /// a deleted one. A tombstone that changes meanwhile can keep others as they are, until the next call.
+    pub async fn restate(
         &self,
         repository: RepositoryId,
         files: &[Sha256],
+        kind: PurgeKind,
     ) -> Result<()> {
         for batch in files.chunks(MAX_OPERATIONS) {
             let keys = Vec::from_iter(batch.iter().map(|sha256| Purged::key(repository, sha256)));
@@ -245,13 +247,14 @@ impl Store {
             );
             for some in Vec::from_iter(unstated).chunks(Purged::AT_ONCE) {
                 let mut transaction = Transaction::new(repository.partition());
-                self.require_alive(&mut transaction, repository);
-                transaction.put(&repository.key(), &Prunes);
+                if kind == PurgeKind::Prune {
+                    transaction.put(&repository.key(), &Prunes);
+                }
                 for (key, seen) in some {
                     transaction.require(key, Some(seen.version));
-                    transaction.put(key, &Purged { kind: PurgeKind::Prune, ..seen.value });
+                    transaction.put(key, &Purged { kind, ..seen.value });
                 }
-                let _left_to_the_next_prune_if_it_conflicts = self.commit(transaction).await?;
+                let _left_to_the_next_call_if_it_conflicts = self.commit(transaction).await?;
             }
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde_json::json;
 use tessera_admin::Error as AdminError;
-use tessera_admin::routes::undelete::{NewUndelete, Recoverable, Undeleted};
+use tessera_admin::routes::undelete::{LostFile, NewUndelete, Recoverable, Undeleted};
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
 use tessera_runtime::ErrorKind;
@@ -35,6 +35,11 @@ pub(crate) struct Args {
     /// Bring back every file that was purged or pruned so recently
     #[arg(long, value_name = "TIME", value_parser = units::parse_duration, conflicts_with = "files")]
     purged_within: Option<Duration>,
+    /// Bring a repository back even if some of its files are damaged or collected. Those count as pruned
+    // It ends a dead end; there is no gain to measure. It is off because the repository is then not whole.
+    // Give it once an undelete has been refused (journal/bugs/damaged_file_ends_an_undelete.md).
+    #[arg(long, conflicts_with_all = ["files", "purged_within", "list"])]
+    give_up: bool,
     /// Only show what can be brought back
     #[arg(long, conflicts_with_all = ["files", "purged_within"])]
     list: bool,
@@ -43,22 +48,25 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
-    let Args { repository, mut files, purged_within, list, operator } = args;
+    let Args { repository, mut files, purged_within, give_up, list, operator } = args;
     let (route, name) = (format!("/api/undelete/{repository}"), repository.owner_and_name());
     if list {
         let found: Recoverable = operator.get(&route).await?;
         output.result(&found, describe(&name, &found));
         return Ok(());
     }
-    let mut blocked = Vec::new();
+    let (mut blocked, mut lost) = (Vec::new(), Vec::new());
     if let Some(span) = purged_within {
-        let found: Recoverable = operator.get(&route).await?;
+        let found: Recoverable =
+            operator.get(&format!("{route}?within_seconds={}", span.as_secs())).await?;
+        lost = found.lost;
         for file in found.files.iter().filter(|it| it.purged_at.age() <= span) {
             if file.is_blocked { &mut blocked } else { &mut files }.push(file.sha256);
         }
     } else if files.is_empty() {
-        let done: Undeleted = operator.post(&route, &NewUndelete::default()).await?;
-        output.result(&done, format!("{name} is back.{}", stay_purged(&done.blocked)));
+        let done: Undeleted = operator.post(&route, &NewUndelete { files: None, give_up }).await?;
+        let others = name_lost(&done.lost) + &stay_purged(&done.blocked);
+        output.result(&done, format!("{name} is back.{others}"));
         if done.is_unverified {
             eprintln!(
                 "WARNING: it was deleted when the legacy hub was verified. If that hub is still there, keep it \
@@ -75,7 +83,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         return Ok(());
     }
     let bring_back = async |files: &[Sha256]| {
-        let request = NewUndelete { files: Some(files.to_vec()) };
+        let request = NewUndelete { files: Some(files.to_vec()), give_up: false };
         operator.post::<Undeleted>(&route, &request).await.map(drop)
     };
     let mut gone = Vec::new();
@@ -94,9 +102,10 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
             outcome => outcome.context(PARTLY)?,
         }
     }
-    if !gone.is_empty() {
-        let (back, others) = (files.len() - gone.len(), gone.concat() + &stay_purged(&blocked));
-        let message = format!("{back} of {} files of {name} are back, but:{others}", files.len());
+    if !gone.is_empty() || !lost.is_empty() {
+        let (back, all) = (files.len() - gone.len(), files.len() + lost.len());
+        let others = gone.concat() + &name_lost(&lost) + &stay_purged(&blocked);
+        let message = format!("{back} of {all} files of {name} are back, but:{others}");
         return Err(failure(ErrorKind::NotFound, message));
     }
     let text = format!("{} files of {name} are back.{}", files.len(), stay_purged(&blocked));
@@ -106,6 +115,14 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
 
 fn stay_purged(blocked: &[Sha256]) -> String {
     blocked.iter().map(|file| format!("\n{file} is blocked, and stays purged.")).collect()
+}
+
+fn name_lost(lost: &[LostFile]) -> String {
+    let line = |LostFile { sha256, path }: &LostFile| {
+        let path = path.as_deref().unwrap_or("(not committed)").escape_debug();
+        format!("\n  {sha256} {path} cannot be brought back, and must be uploaded again.")
+    };
+    lost.iter().map(line).collect()
 }
 
 fn is_not_found(error: &anyhow::Error) -> bool {

@@ -385,6 +385,40 @@ async fn only_a_commit_that_adds_a_file_ends_the_wait_of_its_upload() -> Result<
 }
 
 #[tokio::test]
+async fn a_prune_leaves_a_new_or_purged_file_for_its_second_uploader() -> Result<()> {
+    for (was_purged, second) in
+        [(false, "skips"), (false, "sends"), (true, "sends"), (true, "none")]
+    {
+        let site = Site::start().await?;
+        let model = site.model("model").await?;
+        let content = lab_driver::Content::from(noise(7, MIB));
+        let pointer = content.pointer().await;
+        let upload = || model.upload(Protocol::WholeFile, "main", &pointer, &content);
+        if was_purged {
+            model.push(Protocol::WholeFile, "main", PATH, noise(7, MIB)).await?;
+            model.commit("main", &[Edit::Delete(PATH)]).await?;
+            model.purge(&pointer.sha256).await?;
+        }
+        if second == "sends" {
+            let other = lab_cluster::Node::options().beside(&site.node).start().await?;
+            let there = site.client.at(&other.url).model(model.id());
+            let first = there.upload(Protocol::WholeFile, "main", &pointer, &content);
+            let gate = site.node.gates.close("after-check")?;
+            lab_scenarios::overtake(gate, upload(), async { Ok(first.await?) }).await?.0?;
+        } else {
+            upload().await?;
+        }
+        ensure!(second != "skips" || model.batch_upload(&pointer).await?.is_none());
+        model.commit("main", &[Edit::Large(PATH, &pointer)]).await?;
+        checkpoints(&model, 1).await?;
+        site.node.operator.run(&KEEP_ONE).await?;
+        let next = model.commit("main", &[Edit::Large("best.bin", &pointer)]).await;
+        assert_eq!(next.is_ok(), second != "none", "{was_purged} {second}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn one_clients_commit_does_not_end_the_wait_of_anothers_upload() -> Result<()> {
     for clients in [1, 2, 8] {
         let site = Site::start().await?;

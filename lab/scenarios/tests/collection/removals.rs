@@ -7,7 +7,7 @@ use lab_driver::{Client, Edit, Protocol, Repository, Resolved};
 use lab_scenarios::files::{MIB, noise};
 use lab_scenarios::{GitClone, Kind, RealClient, ensure_file};
 use serde_json::{Value, json};
-use tessera_metadata::{Metadata, SqliteEngine};
+use tessera_metadata::{Metadata, SqliteEngine, Stretch};
 use tessera_store::{PurgeKind, Purged};
 
 use crate::pruning::{checkpoints, ensure_refused};
@@ -117,12 +117,8 @@ else:
     Ok(())
 }
 
-#[tokio::test]
-async fn the_next_prune_shows_the_files_that_an_earlier_release_pruned() -> Result<()> {
-    let mut site = Site::start().await?;
-    let model = site.model("model").await?;
-    let pushed = checkpoints(&model, 2).await?;
-    model.purge_all(&Vec::from_iter(pushed.iter().map(|it| it.pointer.sha256.clone()))).await?;
+/// Makes every tombstone one of release 0.3, and empties these tables.
+async fn restart_with_old_tombstones(site: &mut Site, emptied: &[&str]) -> Result<()> {
     site.node.process.kill();
     {
         let engine = SqliteEngine::open(site.node.data().join("metadata.sqlite"))?;
@@ -130,8 +126,42 @@ async fn the_next_prune_shows_the_files_that_an_earlier_release_pruned() -> Resu
         for (key, tombstone) in metadata.glance().table::<Purged>().await? {
             metadata.put(&key, &Purged { kind: PurgeKind::Unstated, ..tombstone.value }).await?;
         }
+        for table in emptied {
+            for partition in metadata.partitions() {
+                metadata.clear_stretch(&Stretch::new(table, partition, b"")).await?;
+            }
+        }
     }
-    site.node.process.restart().await?;
+    site.node.process.restart().await
+}
+
+#[tokio::test]
+async fn an_upgrade_shows_what_an_earlier_release_pruned_and_never_what_it_purged() -> Result<()> {
+    let mut site = Site::start().await?;
+    let model = site.model("model").await?;
+    let pushed = checkpoints(&model, 3).await?;
+    let (pruned, purged) = (&pushed[0].commit, &pushed[1].commit);
+    model.purge(&pushed[1].pointer.sha256).await?;
+    site.node.operator.run(&KEEP_ONE).await?;
+    let copy = site.fork(&model, "copy").await?;
+    restart_with_old_tombstones(&mut site, &["tombstones-restated"]).await?;
+    for model in [&model, &copy] {
+        let is_shown = async || Ok(is_listed(model, pruned).await.unwrap_or(false));
+        lab_scenarios::eventually("the upgrade has ended", is_shown).await?;
+        ensure_pruned(model, pruned).await?;
+    }
+    site.node.operator.run(&KEEP_ONE).await?;
+    ensure!(!is_listed(&model, purged).await? && !is_listed(&copy, purged).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_next_prune_shows_the_files_that_an_earlier_release_pruned() -> Result<()> {
+    let mut site = Site::start().await?;
+    let model = site.model("model").await?;
+    let pushed = checkpoints(&model, 2).await?;
+    model.purge_all(&Vec::from_iter(pushed.iter().map(|it| it.pointer.sha256.clone()))).await?;
+    restart_with_old_tombstones(&mut site, &["audit"]).await?;
     site.node.operator.run(&KEEP_ONE).await?;
     ensure!(!is_listed(&model, "main").await?, "no prune takes a file of the head");
     ensure_pruned(&model, &pushed[0].commit).await

@@ -51,6 +51,10 @@ async fn purged_and_pruned_files_are_undeleted_until_the_grace_ends() -> Result<
     site.collect().await?;
     assert_eq!(site.undelete(&["--list"]).await?["files"], json!([]));
     ensure_refused(site.undelete(&[oldest]).await, "cannot be brought back")?;
+    model.purge(&pushed[1].pointer.sha256).await?;
+    let recent = site.undelete(&["--purged-within", "1d"]).await;
+    ensure_refused(recent, &format!("{oldest} {PATH} cannot be brought back"))?;
+    assert_eq!(served(&model, &pushed).await?, [1, 2, 3]);
     site.check().await
 }
 

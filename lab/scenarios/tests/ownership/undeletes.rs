@@ -159,25 +159,21 @@ async fn a_restore_brings_back_no_rule_for_pruning_that_an_undelete_has_ended() 
     Ok(())
 }
 
-/// An open bug: `journal/bugs/damaged_file_ends_an_undelete.md`. All but the last step is the way round it.
 #[tokio::test]
-#[should_panic = "only a block lets the repository come back"]
-async fn damaged_file_ends_an_undelete() {
-    let story = async {
-        let (cell, site, _) = Site::two_on_one_cell().await?;
-        let sha256 = push(&site.start().await?, PATH, &noise(1, MIB)).await?;
-        cell.lose_packs();
-        let node = site.start().await?;
-        let plain = delete_and_undelete(&node).await;
-        for step in [
-            &["block", "add", &sha256][..],
-            &["undelete", "ada/engine"],
-            &["block", "remove", &sha256],
-        ] {
-            node.operator.run(step).await?;
-        }
-        push(&node, PATH, &noise(1, MIB)).await?;
-        ensure_file(&node, PATH, &noise(1, MIB)).await.map(|()| plain)
-    };
-    story.await.unwrap().expect("only a block lets the repository come back");
+async fn a_repository_comes_back_without_its_damaged_file_if_the_operator_gives_that_up()
+-> Result<()> {
+    let (cell, site, _) = Site::two_on_one_cell().await?;
+    let sha256 = push(&site.start().await?, PATH, &noise(1, MIB)).await?;
+    cell.lose_packs();
+    let node = site.start().await?;
+    push(&node, "sound.bin", &noise(2, MIB)).await?;
+    refused(delete_and_undelete(&node).await, "--give-up")?;
+    let done = node.operator.json(&["undelete", "ada/engine", "--give-up"]).await?;
+    assert_eq!(done["lost"], json!([{ "sha256": sha256, "path": PATH }]));
+    ensure_file(&node, "sound.bin", &noise(2, MIB)).await?;
+    let refusal = model_at(&node).resolve("main", PATH).await.err();
+    assert_eq!(refusal.as_ref().and_then(|it| it.code()), Some("Pruned"));
+    push(&node, PATH, &noise(1, MIB)).await?;
+    ensure_file(&node, PATH, &noise(1, MIB)).await?;
+    node.operator.run(&["check"]).await.map(drop)
 }

@@ -97,6 +97,12 @@ async fn keys_survive_a_crash_and_a_restore_names_the_absent_ones_and_keeps_limi
 }
 
 #[tokio::test]
+async fn tiny_objects_use_up_the_allowance_for_history() -> Result<()> {
+    let site = Site::with(Node::options().args(&["--history-allowance=40kB"])).await?;
+    site.call("users", "tiny_objects_use_up_the_allowance_for_history").await
+}
+
+#[tokio::test]
 async fn a_block_holds_for_keys_and_for_presigned_urls() -> Result<()> {
     Site::with(Node::options()).await?.call("steps", "block_a_file").await
 }

@@ -170,3 +170,16 @@ def a_bucket_counts_as_use_and_is_neither_pruned_nor_undeleted():
     assert "is a bucket's" in refusal("undelete", hashlib.sha256(noise(1, MIB)).hexdigest())
     s3.delete_bucket(Bucket=BUCKET)
     assert "cannot be brought back" in refusal("undelete")
+
+
+def tiny_objects_use_up_the_allowance_for_history():
+    tessera("quota", "set", "ada", "1MB")
+    note = {"note": "n" * 1900}
+    with refused("QuotaExceeded"):
+        for number in range(40):
+            s3.put_object(**at(str(number)), Body=b"", Metadata=note)
+    assert number >= 10
+    put("paid", noise(1, 1000))
+    for earlier in range(number):
+        s3.delete_object(**at(str(earlier)))
+    s3.put_object(**at("again"), Body=b"", Metadata=note)

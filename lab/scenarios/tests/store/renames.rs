@@ -209,6 +209,25 @@ async fn a_rename_that_stands_still_is_called_off_by_a_writer_and_begins_again()
 }
 
 #[tokio::test]
+async fn a_download_does_not_wait_for_a_renames_fence() -> Result<()> {
+    let (scene, new) = start().await?;
+    let cold = Node::options().beside(&scene.node).start().await?;
+    // The rename is renewed while it stands here, so nobody who waits would call it off.
+    let gate = scene.node.gates.close("rename-after-fence")?;
+    let download = async {
+        for client in [scene.ada.clone(), scene.ada.at(&cold.url)] {
+            let model = client.model(OLD);
+            let url =
+                timeout(Duration::from_secs(60), model.resolve("main", "weights")).await??.url;
+            assert!(reqwest::get(url).await?.bytes().await? == noise(1, MIB));
+        }
+        Ok(())
+    };
+    assert_eq!(overtake(gate, rename(&scene.ada, OLD, NEW), download).await?.0?, 200);
+    ensure_file(&new, "main", "weights", &noise(1, MIB)).await
+}
+
+#[tokio::test]
 async fn what_was_signed_for_a_reader_follows_a_rename_as_far_as_her_rights_do() -> Result<()> {
     let (scene, _) = start().await?;
     let resolved = scene.model.resolve("main", "weights").await?;

@@ -54,7 +54,7 @@ impl Race {
         }
         let undelete = async |node: &Node| match self.is_of_a_file {
             true => Box::pin(node.hub.undelete_files(name, purged)).await.is_ok(),
-            false => Box::pin(node.hub.undelete(name)).await.is_ok(),
+            false => Box::pin(node.hub.undelete(name, false)).await.is_ok(),
         };
         let rival = async |node: &Node| {
             let grace = match self.rival {
