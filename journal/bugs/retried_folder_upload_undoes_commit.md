@@ -25,7 +25,10 @@ To depend on the head would let one busy S3 writer starve it. If a later step is
 At first only 200 commits were searched. After the switch, a full search now goes on to 5,000 if the index of paths has all of the commit's files (`a_second_try_undoes_no_correction_after_200_commits`).
 That costs a commit on so busy a branch one more read. One of old files alone also reads each commit of those 15 minutes that its node has not met. A deletion cannot be told from a new one so cheaply.
 
-**What remains.** The comparison misses a first try that is further back: 200 commits before the switch, or for deletions alone. `parent_commit` is safe from that.
+A client that slept for over 15 minutes between its tries was not caught. The search now goes back to the commit's own preupload, if its cookie shows that (`a_retry_after_a_night_undoes_no_correction_but_a_repeat_on_purpose_does`).
+So a long upload also reads the commits that were made during it. To let each refusal renew the window would not have helped, since that client is refused nothing while it sleeps.
+
+**What remains.** The comparison misses a first try that is further back: 200 commits before the switch, or for deletions alone, and 15 minutes [where there is no such cookie](repeat_on_purpose_is_refused.md). `parent_commit` is safe from that.
 
 **Test.** `a_retried_upload_never_undoes_a_later_commit`, `nor_does_it_if_its_process_has_begun_another_upload` and `a_repeat_that_has_lost_its_cookies_is_told_to_name_a_parent_or_another_title` in
 `lab/scenarios/tests/clients/repeats.rs`. `lab/scenarios/tests/migration/second_tries.rs` has the late first try, and `a_first_try_that_lands_late_undoes_no_later_write` has it in a bucket.

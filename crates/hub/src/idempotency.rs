@@ -15,6 +15,7 @@ use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Change, CommitId, File, Proposal, RepositoryName, Snapshot};
 use tessera_runtime::{ErrorKind, Timestamp};
 
+use crate::prepared::retry_window;
 use crate::upstream::Reads;
 use crate::{Announced, Draft, Error, FileInfo, Hub, Result, hold};
 
@@ -252,9 +253,9 @@ impl Hub {
         }
         let (revision, new_up_to, mut tries) = (head.to_string(), *new_up_to.lock(), Vec::new());
         // A first try bears the date of the server that made it. Those that git has put on top of it may bear any.
-        let may_be_one = |title: &str, date: Timestamp| {
-            date.age() < LONGEST_RETRY && is_titled(title, &proposal.title)
-        };
+        let window = retry_window(draft);
+        let may_be_one =
+            |title: &str, date: Timestamp| date.age() < window && is_titled(title, &proposal.title);
         if repository.authority.is_switched() {
             let from = |head| {
                 let place = (repository.id, head);
@@ -263,8 +264,7 @@ impl Hub {
                     if let Some(seen) = seen.filter(|_| new_up_to.is_none()) {
                         self.catalog.learn_short_history(repository.id, seen).await?;
                     }
-                    let read =
-                        |most| self.catalog.recent_commits(place, LONGEST_RETRY, new_up_to, most);
+                    let read = |most| self.catalog.recent_commits(place, window, new_up_to, most);
                     let log = read(SEARCHED_COMMITS).await?;
                     let is_cut_off = log.as_ref().is_some_and(|it| it.len() == SEARCHED_COMMITS);
                     match is_cut_off && self.brings_only_old_files(draft).await? {
@@ -276,7 +276,7 @@ impl Hub {
             let forced = hold(|| self.catalog.last_forced(repository.id, &proposal.branch));
             if let (Some(mut log), forced) = futures::try_join!(from(head), forced)? {
                 // That push may have taken the first try from the branch.
-                if let Some((left, _)) = forced.filter(|(_, at)| at.age() < LONGEST_RETRY) {
+                if let Some((left, _)) = forced.filter(|(_, at)| at.age() < window) {
                     log.extend(from(left).await?.into_iter().flatten());
                 }
                 log.retain(|it| it.id != head && may_be_one(&it.title, it.date));
@@ -296,9 +296,7 @@ impl Hub {
                     tries.push((commit.id, before));
                 }
             }
-            if log.next.is_none()
-                || log.items.last().is_none_or(|it| it.date.age() >= LONGEST_RETRY)
-            {
+            if log.next.is_none() || log.items.last().is_none_or(|it| it.date.age() >= window) {
                 break;
             }
         }

@@ -1,10 +1,12 @@
 //! Tells a commit that puts back earlier content on purpose from a second try of the one that first brought it.
 //!
 //! Only the first asks for a preupload again. Its client is handed a [`Prepared`], and shows that with the commit.
-//! It can only excuse a commit that `idempotency.rs` would refuse, so one that is lost or replaced does no harm.
+//! It excuses a commit that `idempotency.rs` would refuse, and says how far back a first try can lie. One that is lost or
+//! replaced leaves that file's own rules.
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use tessera_catalog::{CommitId, Error as CatalogError};
 use tessera_chunking::Sha256;
@@ -16,6 +18,7 @@ use crate::{Announced, Draft, Hub, Placement, Result, hold};
 
 /// So much of each file comes with a preupload.
 const SAMPLE_BYTES: usize = 512;
+const CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 /// Stands for some paths with their sizes, and the starts of the inline files among them, in any order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,6 +71,12 @@ impl FromStr for Prepared {
     }
 }
 
+/// How long ago a commit's first try can have been. Its client may have slept since, but not before its preupload.
+pub(crate) fn retry_window(draft: &Draft) -> Duration {
+    let own = draft.prepared.filter(|it| it.shape == draft.shape);
+    own.map_or(LONGEST_RETRY, |it| LONGEST_RETRY.max(it.at.age() + CLOCK_SKEW))
+}
+
 #[tessera_runtime::boxed]
 impl Hub {
     /// Whether this very commit was prepared after `earlier` had been made, and had lost the files that are now
@@ -84,8 +93,9 @@ impl Hub {
         };
         let (catalog, id) = (&self.catalog, draft.repository.id);
         let leads_to_it = async |head| {
-            let read =
-                || catalog.recent_commits((id, head), LONGEST_RETRY, None, MOST_SEARCHED_COMMITS);
+            let read = || {
+                catalog.recent_commits((id, head), retry_window(draft), None, MOST_SEARCHED_COMMITS)
+            };
             let log = hold(read).await?;
             Result::<_>::Ok(log.map(|log| log.iter().any(|it| it.id == earlier)))
         };
