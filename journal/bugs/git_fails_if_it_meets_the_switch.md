@@ -10,4 +10,6 @@
 
 **Test.** `a_fetch_that_the_switch_overtakes_is_served_all_the_same`.
 
-**Still so.** A push that the switch overtakes is refused and must be run again, since its body has gone to the old hub.
+**Pushes.** One that waited for the seal, or met the switch on its way to the hub, was refused although nothing of it had been sent. Its body is now handed back and served too (`so_is_a_push_that_it_overtakes_before_the_hub_has_been_sent_anything`).
+
+**Still so.** A push that outlasts the switch's wait, once its body has gone to the old hub, is refused and must be run again. To serve that one, a gateway would have to spool every passed push.

@@ -28,6 +28,9 @@ struct Access {
     exp: u64,
     #[serde(skip)]
     takes_frames: bool,
+    /// The path that gave it, after any redirect.
+    #[serde(skip)]
+    given_at: String,
 }
 
 /// One line of the answer to a shard.
@@ -72,6 +75,14 @@ impl ChunkApi {
             token_url,
             access: Mutex::new(access),
         })
+    }
+
+    /// Whether the repository's name now leads to another, which ends this upload and allows a new one.
+    pub(crate) async fn was_renamed(&self) -> bool {
+        let transport = &self.client.transport;
+        let now = transport.retry("getting a token", || ask(transport, &self.token_url)).await;
+        let before = [self.token_url.path().to_owned(), self.access.lock().await.given_at.clone()];
+        now.is_ok_and(|now| !before.contains(&now.given_at))
     }
 
     async fn request(&self, method: Method, route: &str) -> Result<RequestBuilder> {
@@ -220,7 +231,8 @@ async fn ask(transport: &Transport, token_url: &Url) -> Result<Access> {
     let answer = transport.send(transport.request(Method::GET, token_url)).await?;
     let takes_frames =
         answer.headers().get("accept-post").is_some_and(|it| it == Frame::MEDIA_TYPE);
-    Ok(Access { takes_frames, ..transport.json(answer).await? })
+    let given_at = answer.url().path().to_owned();
+    Ok(Access { takes_frames, given_at, ..transport.json(answer).await? })
 }
 
 fn showing(prefix: Option<&str>, request: RequestBuilder) -> RequestBuilder {

@@ -51,7 +51,9 @@ pub use crate::cors::Cors;
 pub use crate::error::Error;
 pub use crate::fallback::FallbackServer;
 pub use crate::git::bodies::{FetchBody, PushStart};
-pub use crate::git::refusals::{refuse_advertisement, refuse_passed_fetch, refuse_request};
+pub use crate::git::refusals::{
+    refuse_advertisement, refuse_passed_fetch, refuse_request, refuse_unless_overtaken,
+};
 pub use crate::request::shown_token;
 use crate::spellings::Patterns;
 pub use crate::unserved::spaces_in;

@@ -41,8 +41,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
 use tessera_gateway::{
-    Error, FallbackServer, FetchBody, PushStart, refuse_advertisement, refuse_passed_fetch,
-    refuse_request,
+    Error, FallbackServer, FetchBody, refuse_advertisement, refuse_passed_fetch, refuse_request,
 };
 use tessera_http::Incoming;
 use tessera_hub::{Caller, Error as HubError, Hub, Repository, RepositoryName, hold};
@@ -260,10 +259,7 @@ impl Visit {
     /// Refuses a request whose body has not been read.
     async fn refuse(&self, refusal: Error, mut body: Incoming) -> Result<Response> {
         match self.route.action {
-            Action::Push => match PushStart::read(&mut body).await {
-                Ok(push) => refuse_request(refusal, push.commands.has_bands),
-                Err(_) => Err(refusal),
-            },
+            Action::Push => self.refuse_push(refusal, body).await,
             Action::Fetch if self.head.method.is_safe() => Err(refusal),
             Action::Fetch if refusal.status() == StatusCode::GONE => {
                 let body = FetchBody::read(&self.head.headers, &mut body).await?;

@@ -3,19 +3,20 @@
 //! Invariant (kept): the client sees nothing of the hub's reply until [`ProxyRules`](tessera_hub_takeover::ProxyRules)
 //! has let the write be acknowledged. That is found out even if the client hangs up.
 
+use axum::body::Body;
 use axum::http::StatusCode;
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use axum::response::Response;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tessera_gateway::{Error, PushStart, refuse_request};
+use tessera_gateway::{Error, PushStart, refuse_request, refuse_unless_overtaken};
 use tessera_git::Commands;
 use tessera_http::Incoming;
 use tessera_hub::{Repository, hold};
 use tessera_hub_takeover::Error as TakeoverError;
 use tessera_legacy::{self as legacy, PassedReply, PassedRequest};
-use tessera_runtime::ErrorKind;
+use tessera_runtime::{ErrorKind, fault};
 use tracing::Instrument;
 
 use crate::{Result, Visit, failed, git};
@@ -50,6 +51,15 @@ impl Visit {
         pushed.or_else(|refusal| refuse_request(refusal, has_bands))
     }
 
+    /// Refuses a push whose body has not been read.
+    pub(crate) async fn refuse_push(&self, refusal: Error, mut body: Incoming) -> Result<Response> {
+        let Ok(PushStart { commands, start, .. }) = PushStart::read(&mut body).await else {
+            return Err(refusal);
+        };
+        let body = Body::from_stream(self.within_quota(None, start, body));
+        refuse_unless_overtaken(refusal, commands.has_bands, body)
+    }
+
     async fn send_push(
         self,
         to: Repository,
@@ -57,8 +67,14 @@ impl Visit {
         request: PassedRequest,
     ) -> Result<Response> {
         let passing = &self.site.passing;
+        fault::gate("passed-push-before-beginning").await;
         let Some(write) = passing.begin_push(&to).await.map_err(failed)? else {
-            return Err(self.refusal_for_changed(&to).await);
+            let body = request.body.map(Body::from_stream).unwrap_or_default();
+            return refuse_unless_overtaken(
+                self.refusal_for_changed(&to).await,
+                push.has_bands,
+                body,
+            );
         };
         let reply = match self.send_write(request).await {
             // Git's own transport makes no write with a redirect.

@@ -239,21 +239,24 @@ impl Client {
             let api = ChunkApi::open(self, self.api_url(repository, &["xet-write-token", branch]))
                 .await?;
             let upload = Arc::new(Upload::new(self, api, repository, trust).await);
-            let (hashes, verdict) = sending::send(&upload, files, self.settings().streams).await?;
-            match verdict {
-                Err(error @ Error::Refused(_)) if trust != Trust::Nothing => {
-                    upload.forget();
-                    let retry = Retry {
-                        doing: "finishing the upload",
-                        error: &error,
-                        pause: Duration::ZERO,
-                    };
-                    (self.settings().on_retry)(&retry);
-                    self.progress().expect(files.iter().map(|file| file.size).sum());
+            let error = match sending::send(&upload, files, self.settings().streams).await {
+                Ok((hashes, Ok(()))) => return Ok((upload, hashes)),
+                Ok((_, Err(error @ Error::Refused(_)))) if trust != Trust::Nothing => {
                     trust = if trust == Trust::Offers { Trust::Nothing } else { Trust::Offers };
+                    error
                 }
-                verdict => return verdict.map(|()| (upload, hashes)),
-            }
+                Ok((_, Err(error))) | Err(error) => {
+                    if !(error.kind() == ErrorKind::Denied && upload.api.was_renamed().await) {
+                        return Err(error);
+                    }
+                    error
+                }
+            };
+            upload.forget();
+            let retry =
+                Retry { doing: "finishing the upload", error: &error, pause: Duration::ZERO };
+            (self.settings().on_retry)(&retry);
+            self.progress().expect(files.iter().map(|file| file.size).sum());
         }
     }
 }

@@ -22,7 +22,7 @@ use tessera_hub::{
     Access, Caller, Error as HubError, Kind, Repository, RepositoryName, git_access, git_words,
     hold,
 };
-use tessera_runtime::Meter;
+use tessera_runtime::{Meter, fault};
 
 use self::bodies::{FetchBody, PushStart};
 use self::refusals::{Overtaken, refuse_advertisement, refuse_request};
@@ -79,6 +79,16 @@ impl Route {
         Ok(gateway.hub.new_name(&caller, &self.name).await?)
     }
 
+    async fn redirect_if_renamed(
+        &self,
+        gateway: &Shared,
+        head: &mut Parts,
+        refusal: HubError,
+    ) -> Result<Response> {
+        let new = self.new_name(gateway, head).await?.ok_or(refusal)?;
+        renamed::redirect_to(gateway, head, self.owner_at..self.owner_at + 2, &new).await
+    }
+
     /// The repository that its name has led to since a rename. Git follows no redirect of a POST.
     async fn open_renamed(
         &self,
@@ -110,12 +120,15 @@ pub(crate) async fn answer(gateway: &Shared, route: Route, request: Request) -> 
     if is_ours_to_show(gateway, &route, &head).await? {
         return serve(gateway, &route, head, body).await;
     }
-    let passed = elsewhere.pass(Request::from_parts(head.clone(), body)).await;
-    if let Some(Overtaken(body)) =
-        passed.as_ref().ok().and_then(|it| it.extensions().get()).cloned()
+    if !route.is_advertisement {
+        fault::gate("git-before-passing").await;
+    }
+    let mut passed = elsewhere.pass(Request::from_parts(head.clone(), body)).await;
+    if let Some(Overtaken(body)) = passed.as_mut().ok().and_then(|it| it.extensions_mut().remove())
         && is_ours_to_show(gateway, &route, &head).await?
     {
-        return serve(gateway, &route, head, body.into()).await;
+        let body = std::mem::take(&mut *body.lock());
+        return serve(gateway, &route, head, body).await;
     }
     let status = passed.as_ref().map_or_else(Error::status, Response::status);
     // It may have switched meanwhile, or this may be an old name of one that has.
@@ -161,16 +174,7 @@ async fn serve(gateway: &Shared, route: &Route, mut head: Parts, body: Body) -> 
                 route.open_renamed(gateway, &head).await?.ok_or(error)?
             }
             Err(error) if error.is_refusal() => {
-                let Some(new) = route.new_name(gateway, &head).await? else {
-                    return Err(error.into());
-                };
-                return renamed::redirect_to(
-                    gateway,
-                    &mut head,
-                    route.owner_at..route.owner_at + 2,
-                    &new,
-                )
-                .await;
+                return route.redirect_if_renamed(gateway, &mut head, error).await;
             }
             opened => (caller, opened?),
         };
@@ -179,7 +183,13 @@ async fn serve(gateway: &Shared, route: &Route, mut head: Parts, body: Body) -> 
         Ok(route.reply(match (route.is_advertisement, route.service) {
             (true, Service::Fetch) if is_version_two => Refs::capabilities().into(),
             (true, service) => {
-                let start = gateway.hub.git_refs(&repository).await?.advertisement(service);
+                fault::gate("git-before-advertising").await;
+                let start = match gateway.hub.git_refs(&repository).await {
+                    Err(error) if error.is_refusal() => {
+                        return route.redirect_if_renamed(gateway, &mut head, error).await;
+                    }
+                    refs => refs?.advertisement(service),
+                };
                 body_of(Reply { start, pack: None }).await?
             }
             (false, Service::Push) => {

@@ -1,9 +1,13 @@
 //! Refuses so that git shows why.
 
+use std::sync::Arc;
+
+use axum::body::Body;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tessera_git::Service;
 use tessera_git::wire::{in_error_band, put_line};
 
@@ -32,15 +36,21 @@ pub fn refuse_request(refusal: Error, has_bands: bool) -> Result<Response> {
     Ok(([(CONTENT_TYPE, format!("application/x-{}-result", service.name()))], line).into_response())
 }
 
-/// The body of a fetch that was passed on, and whose repository has switched since.
+/// The body of a request that was to be passed on, and whose repository has switched since.
 #[derive(Clone)]
-pub(super) struct Overtaken(pub(super) Bytes);
+pub(super) struct Overtaken(pub(super) Arc<Mutex<Body>>);
 
 /// Refuses a fetch that was passed on with this `body`. If that is for a switch, the gateway serves it after all,
 /// since git would not try again.
 pub fn refuse_passed_fetch(refusal: Error, body: Bytes) -> Result<Response> {
-    let overtaken = (refusal.status() == StatusCode::GONE).then_some(Overtaken(body));
-    let mut response = refuse_request(refusal, false)?;
+    refuse_unless_overtaken(refusal, false, body.into())
+}
+
+/// The same for a push, of whose `body` nothing has been sent to the legacy hub.
+pub fn refuse_unless_overtaken(refusal: Error, has_bands: bool, body: Body) -> Result<Response> {
+    let overtaken =
+        (refusal.status() == StatusCode::GONE).then(|| Overtaken(Arc::new(body.into())));
+    let mut response = refuse_request(refusal, has_bands)?;
     overtaken.map(|it| response.extensions_mut().insert(it));
     Ok(response)
 }

@@ -245,6 +245,21 @@ async fn a_fetch_that_the_switch_overtakes_is_served_all_the_same() -> Result<()
 }
 
 #[tokio::test]
+async fn so_is_a_push_that_it_overtakes_before_the_hub_has_been_sent_anything() -> Result<()> {
+    for gate in ["git-before-passing", "passed-push-before-beginning"] {
+        let (world, _liar) = world_with_git(Setup::default()).await?;
+        let checkout = Checkout::of(&world, ID, ADA).await?;
+        // Its pack takes many pieces, and is too short for git to ask before it sends that.
+        std::fs::write(checkout.path("noise.txt"), lab_scenarios::files::noise(1, 800_000))?;
+        checkout.run("git add noise.txt").await?;
+        let (gate, push) = (world.gateway.gates.close(gate)?, checkout.push_note("late", ""));
+        let (head, ()) = lab_scenarios::overtake(gate, push, switch_with_the_word(&world)).await?;
+        ensure_head(&world.model(ID), &head?, "late").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn git_gives_away_no_blocked_file_of_any_commit() -> Result<()> {
     let (world, _liar) = world_with_git(Setup::default()).await?;
     let (direct, operator) = (world.direct(ID), &world.gateway.operator);

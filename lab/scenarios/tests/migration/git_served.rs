@@ -653,3 +653,17 @@ async fn no_commit_makes_a_folder_that_gits_check_takes_for_its_list_of_submodul
     it.model.commit("main", &[Edit::Inline("a/.gitmodules", b"")]).await?;
     it.clone("").await?.run(IS_SOUND).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_rename_between_the_admission_and_the_refs_redirects_git() -> Result<()> {
+    let it = Native::start().await?;
+    let clone = it.clone("").await?;
+    let rename = async {
+        let names = json!({ "fromRepo": MODEL, "toRepo": "ada/new", "type": "model" });
+        let request = it.model.client().request(Method::POST, "/api/repos/move");
+        let request = request.header("content-type", "application/json").body(names.to_string());
+        Ok(request.send().await?.error_for_status()?)
+    };
+    let gate = it.node.gates.close("git-before-advertising")?;
+    overtake(gate, clone.run("git -c protocol.version=0 ls-remote"), rename).await?.0.map(drop)
+}

@@ -349,3 +349,36 @@ async fn a_commit_of_many_files_may_take_longer_than_the_stall_timeout() -> Resu
     assert!(!String::from_utf8_lossy(&output.stderr).contains("committing"), "{output:?}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_push_outlasts_a_rename_but_follows_no_deletion_to_a_namesake() -> Result<()> {
+    for is_renamed in [true, false] {
+        let (desk, bytes) = (Desk::with_model(b"old").await?, noise(1, 3 * MIB));
+        let client = lab_driver::Client::new(&desk.user.endpoint).token(&desk.user.token);
+        let (model, new) = (client.model(&desk.repository), format!("{}-new", desk.repository));
+        desk.write("model.bin", &bytes)?;
+        desk.relay.plan(Fault::StallAll, Direction::Sent, MIB);
+        let meanwhile = async {
+            eventually("it has stalled", async || Ok(desk.relay.has_struck())).await?;
+            if is_renamed {
+                let names = serde_json::json!({ "fromRepo": desk.repository, "toRepo": new, "type": "model" });
+                let request = client.request(reqwest::Method::POST, "/api/repos/move");
+                let request = request.header("content-type", "application/json");
+                request.body(names.to_string()).send().await?.error_for_status()?;
+            } else {
+                model.delete().await?;
+                model.create(false).await?;
+            }
+            desk.relay.heal();
+            anyhow::Ok(())
+        };
+        let (pushed, changed) =
+            tokio::join!(desk.run("push model.bin --stall-timeout 2s"), meanwhile);
+        changed?;
+        assert_eq!(pushed.is_ok(), is_renamed, "{:?}", pushed.err());
+        let now = if is_renamed { client.model(&new) } else { model };
+        let pulled = now.pull(lab_driver::Protocol::WholeFile, "main", "model.bin").await;
+        assert_eq!(pulled.is_ok_and(|it| it == bytes), is_renamed);
+    }
+    Ok(())
+}
