@@ -16,6 +16,8 @@ pub(crate) struct Fleet {
     replaced: BTreeSet<DiskId>,
     /// What each has said of its start.
     pub(crate) starts: BTreeMap<DiskId, u64>,
+    /// Those whose servers keep restarting.
+    pub(crate) crashing: BTreeSet<DiskId>,
     /// Only the worker that leads reads the evidence.
     pub(crate) compared: Compared,
     pub(crate) doubts: BTreeMap<(VolumeId, DiskId), Doubt>,

@@ -54,8 +54,10 @@ impl Planner<'_> {
                 .filter(|disk| volume.is_complete_on(*disk) && fleet.may_keep(*disk, patience)),
         );
         complete.sort_by_key(|disk| !fleet.answers(*disk));
-        // A disk that keeps failing its copy stays only if no other can take over.
-        let is_failing = |disk: &DiskId| fleet.has_failed(volume.id, *disk, self.repair_after);
+        // A disk that keeps failing its copy, or crashing, stays only if no other can take over.
+        let is_failing = |disk: &DiskId| {
+            fleet.has_failed(volume.id, *disk, self.repair_after) || fleet.crashing.contains(disk)
+        };
         let failing = Vec::from_iter(complete.extract_if(.., |disk| is_failing(disk)));
         let begun = holders().chain(volume.spares.iter().map(|it| it.disk));
         let begun = begun.filter(|disk| {
@@ -89,7 +91,9 @@ impl Planner<'_> {
     }
 
     pub(crate) fn may_fill(&self, disk: &DiskRecord) -> bool {
-        disk.takes_volumes() && !self.shunned.contains(&disk.id)
+        disk.takes_volumes()
+            && !self.shunned.contains(&disk.id)
+            && !self.fleet.crashing.contains(&disk.id)
     }
 
     pub(crate) fn spare(

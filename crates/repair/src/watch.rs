@@ -1,6 +1,6 @@
 //! Asks every disk whether it is there, and records each change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -8,6 +8,7 @@ use tessera_disk::{COPIES, DiskId, DiskRecord, Error, Result};
 use tessera_metadata::FormatLevel;
 use tessera_runtime::Timestamp;
 use tessera_volumes::SilentDisks;
+use tokio::time::Instant;
 
 use crate::fleet::Fleet;
 use crate::{Repair, within};
@@ -15,6 +16,15 @@ use crate::{Repair, within};
 const PROBE_TIME: Duration = Duration::from_secs(3);
 /// A disk that has made a mark within this time was alive.
 const MARK_LIFE: Duration = Duration::from_secs(180);
+/// An operator who tries settings restarts a server less often than this.
+const STARTS_OF_A_CRASHING_SERVER: u32 = 5;
+
+/// Starts of one disk, each of which came within `repair_after` of the one before.
+struct Streak {
+    began: Instant,
+    latest: (u64, Instant),
+    count: u32,
+}
 
 /// What the leading worker remembers from one round of questions to the next.
 #[derive(Default)]
@@ -23,6 +33,29 @@ pub(crate) struct Watch {
     missed: BTreeSet<DiskId>,
     /// What the nodes were last told.
     announced: Option<SilentDisks>,
+    streaks: BTreeMap<DiskId, Streak>,
+}
+
+impl Watch {
+    /// The disks whose servers have kept starting for `time`. Each start ends a silence, so none would last that long.
+    fn crashing(&mut self, starts: &BTreeMap<DiskId, u64>, time: Duration) -> BTreeSet<DiskId> {
+        let (now, mut crashing) = (Instant::now(), BTreeSet::new());
+        for (&disk, &start) in starts {
+            let new = || Streak { began: now, latest: (start, now), count: 0 };
+            let streak = self.streaks.entry(disk).or_insert_with(new);
+            if now - streak.latest.1 > time {
+                *streak = new();
+            } else if streak.latest.0 != start {
+                streak.began = if streak.count == 0 { now } else { streak.began };
+                (streak.latest, streak.count) = ((start, now), streak.count + 1);
+            }
+            if streak.count >= STARTS_OF_A_CRASHING_SERVER && streak.latest.1 - streak.began >= time
+            {
+                crashing.insert(disk);
+            }
+        }
+        crashing
+    }
 }
 
 pub(crate) struct Round {
@@ -78,6 +111,7 @@ impl Repair {
         let starts = Vec::from_iter(starts);
         let mut fleet = if has_changed { Fleet::read(&self.metadata).await? } else { fleet };
         fleet.starts.extend(starts);
+        fleet.crashing = watch.crashing(&fleet.starts, self.settings.repair_after);
         let silent = fleet.members().filter(|it| it.silent_since.is_some());
         let silent = SilentDisks(silent.map(|it| it.id).collect());
         if watch.announced.as_ref() != Some(&silent) {

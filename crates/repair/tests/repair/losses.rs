@@ -259,3 +259,23 @@ fn giving_up_the_last_holder_takes_a_further_word_and_its_return_still_helps() {
         cluster.assert_whole().await;
     });
 }
+
+#[test]
+fn a_server_that_keeps_crashing_loses_its_volumes_and_one_that_restarts_twice_does_not() {
+    for (restarts, stays) in [(2, true), (8, false)] {
+        simulate(1, None, async {
+            let cluster = Cluster::of(4).await;
+            let volume = cluster.volume([0, 1, 2], "a", 2).await;
+            cluster.repairer(Duration::ZERO);
+            for _ in 0..restarts {
+                cluster.stop(0).await;
+                sleep(AFTER / 2).await;
+                cluster.start(0, cluster.bucket(0)).await;
+                sleep(Duration::from_secs(1)).await;
+            }
+            sleep(AFTER / 4).await;
+            cluster.assert_whole().await;
+            assert_eq!(cluster.record(volume.id).await.is_complete_on(cluster.id(0)), stays);
+        });
+    }
+}
