@@ -18,9 +18,10 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, pending, poll, stream};
 use serde::Serialize;
+use tessera_metadata::Effects;
 use tessera_runtime::{
     Budget, Meter, Pool, Share, SharedHolder, background_threads, charge, in_place,
-    in_place_giving_way,
+    in_place_giving_way, phase,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -101,6 +102,8 @@ impl Limits {
                 let holder = meter.holder().get().to_bytes();
                 let _turn = Box::pin(self.heavy_turns.take(&holder, 1)).await;
                 let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+                // The step may run on another thread, which has none of this task's values.
+                let mut work = pin!(phase::inherit(Effects::inherit(&mut work)));
                 let step = || {
                     let began = std::time::Instant::now();
                     let progress =
@@ -220,4 +223,25 @@ pub fn paced_body(
         ready(outcome.unwrap_or_else(|panic| Err(io::Error::other(panic))).err().map(Err))
     });
     Body::from_stream(stream::poll_fn(move |context| receiver.poll_recv(context)).chain(failure))
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_metadata::Effect;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_heavy_request_is_still_a_request_whose_writes_count() {
+        let (limits, effects) = (Limits::new(1 << 30), Effects::default());
+        let meter = meter_for(&Extensions::new(), limits.memory());
+        meter.add(Meter::HEAVY_BYTES).await.unwrap();
+        let work = pin!(async {
+            let _written = Effect::begin();
+            phase::is_in_request()
+        });
+        let request = effects.watch(limits.in_turns(&meter, work));
+        assert!(phase::Timer::start().scope(request).await);
+        assert!(effects.may_have_written());
+    }
 }

@@ -33,6 +33,11 @@ impl Effects {
         CURRENT.scope(self.clone(), work)
     }
 
+    /// Counts the writes of `work` among the current request's, on whichever thread it is polled.
+    pub fn inherit<F: Future>(work: F) -> impl Future<Output = F::Output> {
+        CURRENT.try_with(Self::clone).unwrap_or_default().watch(work)
+    }
+
     /// Runs a step whose writes only prepare or tidy up, and change no answer to a client.
     pub fn ignoring<F: Future>(work: F) -> impl Future<Output = F::Output> {
         Self::default().watch(work)
