@@ -194,18 +194,11 @@ def empty_etcd(estate):
         subprocess.run([estate.tessera, "etcd", "create", "--data", f"{estate.cluster}/{member}"], check=True, capture_output=True)
 
 
-def restart_disk_servers(estate):
-    for name in estate.named("disk"):
-        estate.kill(name)
-        estate.start(name)
-
-
 def restore(stage, backup, promise="P39", flags=()):
     """Follows docs/operate/backup.md. If files are called lost, that is a breach, but the others can still be judged."""
     store = stage.estate.store
     stage.stop_nodes()
     empty_metadata(stage)
-    restart_disk_servers(stage.estate)
     words = ["backup", "restore", backup, *store, *flags]
     if (done := stage.command(*words))["exit"] and not only_doubts(done["error"]):
         done = stage.must(promise, *words)

@@ -1,5 +1,6 @@
 //! Disk servers beside a node whose metadata is embedded, for tests that need disks but no etcd.
 
+use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -67,6 +68,20 @@ impl DiskServers {
             .args([Path::new("--disk"), &disk, Path::new("--data"), data])
             .envs(Self::KEYS);
         Ok(launch.ready_when(Ready::Listening(address)))
+    }
+
+    /// Each disk becomes a small tmpfs, in a mount namespace of its server's own. No store may have used it yet.
+    pub async fn make_small(&mut self, bytes: usize) -> Result<()> {
+        for number in 0..self.servers.len() {
+            let (disk, launch) = (self.disk(number), &mut self.servers[number].launch);
+            let script =
+                format!("mount -t tmpfs -o size={bytes} tmpfs {disk:?} && exec \"$0\" \"$@\"");
+            let program = std::mem::replace(&mut launch.program, "unshare".into());
+            let wrapper = ["--map-root-user", "--mount", "sh", "-c", &script].map(OsString::from);
+            launch.arguments.splice(..0, wrapper.into_iter().chain([program.into()]));
+            self.servers[number].restart().await?;
+        }
+        Ok(())
     }
 
     /// Where the servers listen.

@@ -12,7 +12,7 @@ import judge
 import programs
 import stories
 from cast import play, read_back, together
-from disks import empty_etcd, restart_disk_servers
+from disks import empty_etcd
 from estate import Estate, Stuck
 from operators import Operator
 from wire import Client, Record, now
@@ -66,7 +66,6 @@ def restore(estate, operator, record, plan):
         store = ["--data", f"{estate.folder}/restored", *estate.store]
         empty_etcd(estate)
         together(record, [functools.partial(estate.start, member) for member in estate.named("etcd")])
-        restart_disk_servers(estate)
     else:  # into SQLite, over the same buckets
         store = ["--data", f"{estate.folder}/restored", "--config", f"{estate.folder}/restored.toml"]
         with open(estate.store[1]) as old, open(os.open(store[3], os.O_WRONLY | os.O_CREAT, 0o600), "w") as new:

@@ -1,7 +1,5 @@
 //! The cell on own disks as its users and operators meet it, alone and beside S3.
 
-use std::ffi::OsString;
-
 use anyhow::{Context, Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, DiskServers, LEGACY_TOKEN, LegacyHub, Node};
 use lab_driver::{Client, Protocol, Repository};
@@ -76,25 +74,10 @@ async fn a_collection_frees_every_copy_of_a_deleted_repository_and_no_other() ->
     node.operator.run(CHECK).await.map(drop)
 }
 
-/// Each disk becomes a small tmpfs, in a mount namespace of its server's own. No store has used it yet.
-async fn make_small(disks: &mut DiskServers, bytes: usize) -> Result<()> {
-    for server in &mut disks.servers {
-        let launch = &mut server.launch;
-        let disk =
-            launch.arguments.iter().skip_while(|it| *it != "--disk").nth(1).context("none")?;
-        let script = format!("mount -t tmpfs -o size={bytes} tmpfs {disk:?} && exec \"$0\" \"$@\"");
-        let program = std::mem::replace(&mut launch.program, "unshare".into());
-        let wrapper = ["--map-root-user", "--mount", "sh", "-c", &script].map(OsString::from);
-        launch.arguments.splice(..0, wrapper.into_iter().chain([program.into()]));
-        server.restart().await?;
-    }
-    Ok(())
-}
-
 #[tokio::test]
 async fn a_full_cluster_refuses_pushes_serves_pulls_and_frees_space() -> Result<()> {
     let mut disks = DiskServers::start(4).await?;
-    make_small(&mut disks, 48 * MIB).await?;
+    disks.make_small(48 * MIB).await?;
     let mut node = disks.node().args(NO_CACHE).start().await?;
     let (kept, doomed) =
         (model_at(&node), Client::new(&node.url).token(ADMIN_TOKEN).model("ada/old"));

@@ -77,6 +77,20 @@ async fn every_promise_is_kept_and_every_download_finishes_in_an_overload() -> R
     keeps_every_promise("--embedded --duration 20s --stint 5s --teams 2 --faults overload").await
 }
 
+#[tokio::test]
+async fn every_promise_is_kept_with_the_least_memory() -> Result<()> {
+    let mut command =
+        torture("--embedded --duration 30s --stint 6s --teams 2 --faults kill,pause")?;
+    for name in ["READ_MEMORY", "READ_DEPTH", "READ_AHEAD", "UPLOAD_MEMORY"] {
+        command.env(format!("TESSERA_{name}"), "1MiB");
+    }
+    ensure!(
+        command.env("TESSERA_REQUEST_MEMORY", "16MiB").status().await?.success(),
+        "see the report above"
+    );
+    Ok(())
+}
+
 /// Plants `bug` in every node, and expects a run without faults to fail and to name `promise`.
 async fn is_caught(bug: &str, promise: &str, arguments: &str) -> Result<()> {
     let folder = tempfile::tempdir()?;

@@ -120,9 +120,6 @@ pub(super) async fn restore_cluster(stage: &Stage) -> Result<()> {
     }
     cluster.found_etcd_groups()?;
     stage.revive(&members).await?;
-    let disk_servers = stage.with_role(Role::Disk);
-    stage.kill(&disk_servers).await?;
-    stage.revive(&disk_servers).await?;
     operator.run(&["backup", "restore", &file, "--config", &config]).await?;
     operator.run(&["backup", "release", "--config", &config]).await?;
     stage.revive(&nodes).await?;
