@@ -8,9 +8,9 @@
 
 **Fix.** They are counted on the wall clock too, and whichever has run further is believed (`Stopwatch` in `runtime/src/clock.rs`).
 
-A pause that stops every clock of a machine [cannot be seen](../../docs/reference/promises.md#what-no-server-can-do). And a root that another gateway hands over is dated by the steady clock alone,
-so one that arrives at the very moment of a suspension is still trusted for the rest of its second.
+A pause that stops every clock of a machine [cannot be seen](../../docs/reference/promises.md#what-no-server-can-do).
+A root that another gateway hands over was at first dated by the steady clock alone, so one that arrived at the very moment of a suspension was trusted for the rest of its second. It now has both clocks too (`peers/src/steering/probe.rs`).
 
-**Test.** `a_node_that_was_suspended_notices_a_revocation_at_once` in `crates/accounts/tests/access.rs`.
+**Test.** `a_node_that_was_suspended_notices_a_revocation_at_once` in `crates/accounts/tests/access.rs`, and `a_handover_that_has_waited_through_a_suspension_is_over`.
 
 **Cost.** A wall clock that jumps forward costs one more read for each token and file in use.

@@ -4,6 +4,8 @@
 //! group with TLS both ends show their certificates, as the members do on the same port.
 
 use std::io;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use tessera_metadata::EtcdTls;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -13,6 +15,7 @@ use crate::{Guard, Url};
 
 /// The first byte of a TLS handshake.
 const HANDSHAKE: u8 = 22;
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -44,7 +47,7 @@ impl Channel {
                 Err(_) if self.allows_plain_text => {
                     stream = TcpStream::connect(url.address()).await?
                 }
-                Err(error) => return Err(error),
+                Err(error) => return Err(error).inspect_err(|error| complain(url, error)),
             }
         }
         Ok(Box::new(stream))
@@ -61,6 +64,20 @@ impl Channel {
             }
             _ => Ok(Box::new(stream)),
         }
+    }
+}
+
+/// Otherwise a group that cannot return from a loss of power would not say why.
+fn complain(url: &Url, error: &io::Error) {
+    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut last = LAST.lock().expect("nothing panics while it is held");
+    if last.is_none_or(|at| at.elapsed() > COMPLAINT_INTERVAL) {
+        *last = Some(Instant::now());
+        tracing::warn!(
+            %url, %error,
+            "another member's guard cannot be heard over TLS; if this lasts, check that each \
+             --tls-certificate names the host of its peer URL, and that no guard is of 0.4"
+        );
     }
 }
 

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::Signer;
-use tessera_runtime::{Timestamp, random};
+use tessera_runtime::{Stopwatch, Timestamp, random};
 use tokio::net::UdpSocket;
 
 use super::samples::{Held, Samples};
@@ -51,11 +51,34 @@ enum Request<H> {
     },
 }
 
-/// A time on one process's monotonic clock. It means nothing to any other.
+/// A time on one process's [`Clock`]. It means nothing to any other.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Moment {
     process: u64,
     since_start: Duration,
+}
+
+/// It goes on while its machine is suspended, so that a handover which has waited meanwhile is over.
+struct Clock {
+    process: u64,
+    started: Stopwatch,
+}
+
+impl Clock {
+    fn start() -> Self {
+        Self { process: random(), started: Stopwatch::start() }
+    }
+
+    fn now(&self) -> Moment {
+        Moment { process: self.process, since_start: self.started.elapsed() }
+    }
+
+    /// When a moment of this clock will come, if that is soon.
+    fn instant_of(&self, moment: Moment) -> Option<Instant> {
+        let now = Instant::now();
+        let left = moment.since_start.checked_sub(self.started.elapsed())?;
+        (moment.process == self.process && left < LONGEST_TRUST).then(|| now + left)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -159,7 +182,7 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
     accept: impl Fn(H, Instant, Range<u64>),
 ) {
     let (signer, load) = (&steering.peers.signer, &steering.load);
-    let (process, started) = (random(), Instant::now());
+    let clock = Clock::start();
     socket.set_read_timeout(Some(SAMPLE_INTERVAL)).expect("the interval is not zero");
     let mut buffer = [0; LARGEST_DATAGRAM_BYTES];
     loop {
@@ -170,18 +193,17 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
                 if steering.direct_url.as_deref() == Some(&direct_url) && is_available() =>
             {
                 let ((load, downloads), is_full) = (load.now(content), load.is_full());
-                let sent_at = Moment { process, since_start: started.elapsed() };
+                let sent_at = clock.now();
                 let spared_share = held.spared_share(&samples, &*steering.has_cached);
                 let answer =
                     Answer { round, candidate, load, spared_share, downloads, sent_at, is_full };
                 let text = signer.sign(ANSWER, &answer, Timestamp::now() + SIGNED_FOR);
                 socket.send_to(text.as_bytes(), sender).ok();
             }
-            Some(Request::Handover { knowledge, trusted_until, wanted })
-                if trusted_until.process == process
-                    && trusted_until.since_start < started.elapsed() + LONGEST_TRUST =>
-            {
-                accept(knowledge, started + trusted_until.since_start, wanted)
+            Some(Request::Handover { knowledge, trusted_until, wanted }) => {
+                if let Some(until) = clock.instant_of(trusted_until) {
+                    accept(knowledge, until, wanted);
+                }
             }
             _ => {}
         }
@@ -190,4 +212,24 @@ pub(super) fn answer_for_ever<H: DeserializeOwned>(
 
 fn verified<T: DeserializeOwned>(signer: &Signer, purpose: &str, datagram: &[u8]) -> Option<T> {
     signer.verify(purpose, str::from_utf8(datagram).ok()?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use tessera_runtime::simulation;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_handover_that_has_waited_through_a_suspension_is_over() {
+        let (_simulation, second) = (simulation::enter(0, None), Duration::from_secs(1));
+        let clock = Clock::start();
+        let in_a_second =
+            || Moment { since_start: clock.now().since_start + second, ..clock.now() };
+        let trusted_until = in_a_second();
+        assert!(clock.instant_of(trusted_until).is_some());
+        simulation::suspend(5 * second);
+        assert!(clock.instant_of(trusted_until).is_none());
+        assert!(clock.instant_of(in_a_second()).is_some_and(|it| it <= Instant::now() + second));
+    }
 }

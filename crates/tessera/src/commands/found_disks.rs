@@ -23,7 +23,7 @@ pub(super) async fn reach(engines: &Engines) -> Result<()> {
     if engines.disks_cell().is_some() {
         if engines.disks.servers.is_empty() {
             let fix = "backups on own disks are found without the metadata; name one or more of \
-                       the disk servers with --disk-server tcp://HOST:PORT";
+                       the disk servers with --disk-server tcp://HOST:PORT or tls://HOST:PORT";
             return Err(Error::new(ErrorKind::Invalid, fix));
         }
         engines.disks.read_through(find(engines, None, false).await?.into());

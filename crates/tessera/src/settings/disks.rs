@@ -25,7 +25,7 @@ pub(crate) struct DiskAccess {
     /// The certificates, in PEM, that vouch for disk servers which use TLS
     #[arg(long, env = "TESSERA_DISK_CA", value_name = "FILE")]
     disk_ca: Option<PathBuf>,
-    /// A disk server at which `tessera backup` looks for the others, as tcp://HOST:PORT. It may be repeated
+    /// A disk server at which `tessera backup` looks for the others, as tcp://HOST:PORT or tls://HOST:PORT. It may be repeated
     #[arg(long, env = "TESSERA_DISK_SERVER", value_name = "ADDRESS", value_delimiter = ',')]
     pub(crate) disk_server: Vec<String>,
 }
