@@ -38,6 +38,7 @@ pub(crate) fn table<const N: usize>(
     headings: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
+    let rows = rows.into_iter().map(|row| row.map(|cell| printable(&cell)));
     let rows: Vec<_> = std::iter::once(headings.map(str::to_owned)).chain(rows).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
     let widths: [usize; N] = std::array::from_fn(|column| width(column).unwrap_or(0) + 2);
@@ -50,4 +51,19 @@ pub(crate) fn table<const N: usize>(
         cells.collect::<String>().trim_end().to_owned() + "\n"
     };
     rows.iter().map(line).collect()
+}
+
+/// Other users choose titles and paths, and a terminal would obey their control characters.
+fn printable(text: &str) -> String {
+    let spell = |it: char| if it.is_control() { it.escape_debug().to_string() } else { it.into() };
+    text.chars().map(spell).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_cell_cannot_command_the_terminal() {
+        let row = ["\u{1b}[2Jgone\r\u{9b}é".to_owned()];
+        assert_eq!(super::table(["TITLE"], [row]), "TITLE\n\\u{1b}[2Jgone\\r\\u{9b}é\n");
+    }
 }

@@ -94,6 +94,8 @@ pub struct GitRefMove {
     pub to: Option<Head>,
     /// Whether it takes commits from a branch.
     pub is_forced: bool,
+    /// Whether the push has brought the commit that it moves to.
+    pub is_to_new_commit: bool,
     /// The object and the message of an annotated tag.
     pub tag: Option<(GitId, String)>,
     /// The files that must have roots, with their paths.
@@ -315,8 +317,16 @@ impl Catalog {
                     }
                     transaction.require(&key, None);
                 }
-                if let (RefName::Tag(_), Some(to), Some(_)) = (&it.name, it.to, &prunes) {
-                    self.require_unpruned(id, to.tree).await?;
+                match (&it.name, it.to.filter(|_| prunes.is_some())) {
+                    (RefName::Tag(_), Some(to)) => self.require_unpruned(id, to.tree).await?,
+                    // git-lfs sends no file that the history has had, and no branch has kept those of its start.
+                    (_, Some(to)) if it.from.is_none() && it.is_to_new_commit => {
+                        self.require_unpruned(id, to.tree).await.map_err(|error| match error {
+                            Error::TagOfPruned { path, .. } => Error::NotUploaded(path),
+                            error => error,
+                        })?
+                    }
+                    _ => {}
                 }
                 transaction.require(&it.name.key(id), seen.map(|seen| seen.version));
                 it.put(&mut transaction, id);

@@ -388,6 +388,27 @@ async fn a_pruned_history_is_cloned_and_pushed_to_but_not_tagged() -> Result<()>
 }
 
 #[tokio::test]
+async fn a_new_branch_is_not_pushed_without_the_weights_that_it_starts_from() -> Result<()> {
+    let it = Native::start().await?;
+    let clone = it.clone("").await?;
+    for seed in [1, 2] {
+        std::fs::write(clone.path("a.bin"), weights(seed))?;
+        clone.run("git lfs track a.bin; git add .; git commit -qm Step; git push -q").await?;
+    }
+    clone
+        .run("git checkout -qb fix HEAD~; echo mended > config; git add .; git commit -qm Fix")
+        .await?;
+    let prune = it.node.operator.run(&["prune", MODEL, "--keep-last", "1", "--yes"]);
+    let gate = it.node.gates.close("push-before-storing")?;
+    let (pushed, _) = overtake(gate, clone.run("git push origin fix"), prune).await?;
+    ensure_refused(pushed, &["a.bin", "git lfs push --all"])?;
+    // As by the API, a branch can still mark a pruned commit.
+    clone.run("git push -q origin HEAD~:refs/heads/old").await?;
+    clone.run("git lfs push --all origin fix; git push -q origin fix").await?;
+    ensure_file(&it.model, "fix", "a.bin", &weights(1)).await
+}
+
+#[tokio::test]
 async fn a_push_obeys_the_quota_and_a_token_that_ends_while_it_is_stored() -> Result<()> {
     let it = Native::start().await?;
     let (clone, operator) = (it.clone("").await?, &it.node.operator);
