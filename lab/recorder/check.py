@@ -15,19 +15,20 @@ import tempfile
 import programs
 import stage
 import verdict
-from acts import (absentees, addresses, attacks, buckets, cells, clones, copies, crowds, cuts, damage, full, impostors, keepers, lies, load, locks, losses, markers, members, memory,
+from acts import (absentees, addresses, attacks, buckets, cells, clones, copies, crowds, cuts, damage, disasters, full, guards, impostors, keepers, lies, load, locks, losses, markers, members, memory,
                   mistakes, mixed, names, newcomers, oddities, parts, power, prunes, pushes, readings, refusals, regroups, rejoins, renames, rescues, restores, resumes,
                   rights, shortages, space, splits, takeover, teams, undeletes, upgrade, zones)
 
 SHORT_ACTS = {act.__name__.removeprefix("acts."): act.play
               for act in (names, oddities, lies, rescues, rights, damage, cuts, power, restores, mistakes, clones, full, attacks, memory, upgrade,
                           mixed, markers, copies, rejoins, refusals, space, members, readings, newcomers, buckets, pushes, takeover, cells, crowds, parts,
-                          resumes, prunes, undeletes, renames, regroups, addresses, splits, losses, impostors, absentees, locks, shortages, teams, zones, keepers)}
+                          resumes, prunes, undeletes, renames, regroups, addresses, splits, losses, impostors, absentees, locks, shortages, teams, zones, keepers,
+                          guards, disasters)}
 ACTS = ["load", *SHORT_ACTS]
 LEFT_OUT = {("clones", "cluster"): "only the embedded store has one disk to clone", ("rejoins", "embedded"): "only the cluster has etcd members",
             ("regroups", "embedded"): "only the cluster has etcd groups", ("addresses", "embedded"): "only the cluster has etcd members",
             **{("cells", store): "its cells are MinIO servers, and torture has two cells of Ceph" for store in ("cluster", "disks")},
-            **{(act, store): "it needs --disks" for act in ("losses", "impostors", "absentees", "locks", "shortages", "zones", "keepers") for store in ("embedded", "cluster")},
+            **{(act, store): "it needs --disks" for act in ("losses", "impostors", "absentees", "locks", "shortages", "zones", "keepers", "disasters") for store in ("embedded", "cluster")},
             ("clones", "disks"): "`impostors` clones disks", ("full", "disks"): "`shortages` fills disks", ("markers", "disks"): "it knows only a bucket's markers"}
 
 

@@ -200,7 +200,7 @@ def restore(stage, backup, promise="P39", flags=()):
     stage.stop_nodes()
     empty_metadata(stage)
     words = ["backup", "restore", backup, *store, *flags]
-    if (done := stage.command(*words))["exit"] and not only_doubts(done["error"]):
+    if (done := stage.command(*words, doubts_break=promise))["exit"] and not only_doubts(done["error"]):
         done = stage.must(promise, *words)
     if code := re.search(r"--give-up (\w+)", done["error"]):
         done = stage.must(promise, *words, "--give-up", code[1])

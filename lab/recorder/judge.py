@@ -141,6 +141,11 @@ class Judge:
     def allow(self, entry):
         self.explained.add(entry["line"])
 
+    def has_cause_to_doubt(self, restore):
+        """Whether it asks only about removals, and some write to a repository that it names went unanswered."""
+        writes = (e for e in self.requests if unknown(e) and e["op"] in ("put", "offer", "give", "commit", "create", "delete", "purge", "rename"))
+        return only_doubts(restore["error"]) and any(e.get("repo") and e["repo"] in restore["error"] for e in writes)
+
     def must_be_refused(self, promise, entry, what, why):
         if ok(entry):
             self.breach(promise, entry, why)
@@ -517,7 +522,7 @@ class Judge:
                     self.breach(promise, e, "it says that the hub can be turned off, though a repository has not switched")
                 if e in last_verify and e["phase"] != "load" and not result.get("legacy_can_be_turned_off"):
                     self.breach(promise, e, "it does not pass once the migration and the faults are over")
-            elif e["op"] == "restore" and only_doubts(e["error"]):
+            elif e["op"] == "restore" and self.has_cause_to_doubt(e):
                 self.counts["P39 restores that asked about a removal"] += 1
             elif e["exit"] == 6:
                 self.breach(promise, e, "it reports damage, though nothing was damaged")

@@ -3,13 +3,16 @@ import collections
 import json
 
 from histories import judge_clones
-from judge import Judge, digest_of, may_have_acted, ok, refused, size_of
+from judge import Judge, digest_of, may_have_acted, ok, only_doubts, refused, size_of
 from keys import Keys
 
 THERE, GONE = "there", "gone"
 
 # What each act must have done for its verdict to mean anything, besides the load beside it.
 LEAST = {"names": {"acknowledged rename": 30, "acknowledged purge": 10, "P34 answers compared": 30, "P5 saved files read": 100},
+         "guards": {**{f"{promise} forbidden requests judged": 3 for promise in ("P130", "P132", "P133")}, "P131 amounts judged": 3, "P134 amounts judged": 6,
+                    "P135 runs of migrate verify judged": 3, "P136 saved files read": 2},
+         "disasters": {"P137 amounts judged": 1, "P138 saved files read": 30},
          "oddities": {"P34 answers compared": 30, "P33 repositories that were blocked and named": 2, "P1 saved files read": 10},
          "lies": {"P32 lies told": 10, "P32 saved files read": 30},
          "rights": {"P45 forbidden requests judged": 10},
@@ -176,6 +179,8 @@ class Ledger(Judge):
 
     def commands(self):
         for e in self.by_op["command"]:
+            if "doubts_break" in e and only_doubts(e["error"]) and not self.has_cause_to_doubt(e):
+                self.breach(e["doubts_break"], e, "the restore is in doubt about a removal, though every write there was answered")
             if "promise" not in e:
                 continue
             name, said = " ".join(word for word in e["words"][:2] if word.isalpha()), json.dumps(e["result"]) + e["error"]

@@ -102,7 +102,10 @@ def missed_plants(entries):
 
 
 # An act fails if its record has no answer that one of these could falsify.
-NEEDED = {"losses": ["a struck disk fails a read", "an amount of P119 is wrong", "a drain fails"],
+NEEDED = {"guards": [*(f"a request that {promise} forbids passes" for promise in ("P130", "P132", "P133", "P135")), "an amount of P131 is wrong", "an amount of P134 is wrong",
+                     "a command that P135 forbids succeeds", "a command that P136 forbids succeeds"],
+          "disasters": ["an amount of P137 is wrong", "a file vanishes"],
+          "losses": ["a struck disk fails a read", "an amount of P119 is wrong", "a drain fails"],
           "impostors": ["a struck disk fails a read", "an amount of P120 is wrong"],
           "absentees": ["a disk brings a purged file back", "an amount of P121 is wrong"],
           "locks": ["a disk server starts without a key", "an amount of P122 is wrong"],
@@ -166,6 +169,10 @@ def missed_plants_in_act(entries):
               "a node swells": ("memory", lambda e: True, dict(peak=1 << 20)),
               **{f"an amount of {promise} is wrong": ("amount", lambda e, promise=promise: e["promise"] == promise, dict(found=-1))
                  for promise in {e["promise"] for e in entries if e["op"] == "amount"}},
+              **{f"a request that {promise} forbids passes": ("attempt", lambda e, promise=promise: e["promise"] == promise and e["forbidden"] and not ok(e), dict(status=200))
+                 for promise in {e["promise"] for e in entries if e["op"] == "attempt"}},
+              **{f"a command that {promise} forbids succeeds": ("command", lambda e, promise=promise: e.get("promise") == promise and "forbidden" in e and e["exit"], dict(exit=0))
+                 for promise in {e.get("promise") for e in entries if e["op"] == "command"}},
               "a command ends otherwise": ("command", lambda e: e.get("expect") == e["exit"], dict(exit=99))}
     planted, missed = set(), []
     for name, (op, test, change) in plants.items():

@@ -86,8 +86,6 @@ class Clone:
             entry.update(status=0 if done.returncode else 200, error=done.stderr[-400:])
             if done.returncode and "may or may not" in done.stderr:
                 entry.update(tolerated=[0])
-            elif done.returncode and "has moved to new storage" in done.stderr:
-                entry.update(status=410, tolerated=[410])
         self.has_unanswered_push |= entry["status"] == 0
         if not done.returncode:
             self.heads[ref] = commit or ""
@@ -100,9 +98,7 @@ class Clone:
             protocol = f"protocol.version={owner.rng.choice([0, 2])}"
             done = self.git("-c", protocol, "ls-remote", source or f"{owner.gateway()}/{self.repo}", *REFS, check=False)
             entry.update(status=0 if done.returncode else 200, error=done.stderr[-400:])
-            if "has moved to new storage" in done.stderr:
-                entry.update(status=410, tolerated=[410])
-            elif not done.returncode:
+            if not done.returncode:
                 entry["found"] = sorted((f"{self.first_name} {ref}", commit) for commit, ref in map(str.split, done.stdout.splitlines()))
 
     def mirror(self, stage: Any) -> None:
