@@ -23,6 +23,8 @@ pub(super) struct Refs {
     peeled: BTreeMap<String, String>,
     /// The default branch, if the server names it.
     head: Option<String>,
+    /// Whether the server has redirected the request to a repository of another name.
+    pub(super) are_anothers: bool,
 }
 
 pub(super) struct Move {
@@ -68,8 +70,14 @@ impl Side {
             let answer = transport
                 .send_patiently(self.request(Method::GET, &url), &super::PATIENCE.into())
                 .await?;
+            let name =
+                format!("/{}/{}", self.repository.owner, self.repository.name).to_lowercase();
+            let path = answer.url().path().to_lowercase();
+            let path = path.trim_end_matches("/info/refs");
+            let is_named = path.ends_with(&name) || path.trim_end_matches(".git").ends_with(&name);
+            let mut refs =
+                Refs { are_anothers: *answer.url() != url && !is_named, ..Refs::default() };
             let body = transport.body(answer).await?;
-            let mut refs = Refs::default();
             for line in texts(&body)? {
                 let mut capabilities =
                     line.split_once('\0').unwrap_or_default().1.split_whitespace();

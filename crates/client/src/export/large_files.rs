@@ -99,7 +99,8 @@ async fn copy_one(ours: &Side, theirs: &Side, file: &Listed) -> Result<bool> {
     Ok(is_sent)
 }
 
-/// Each part is tried again by itself, since a whole file may take hours.
+/// Each step is tried again by itself, since a whole file may take hours. The parts go side by side, since
+/// their URLs expire.
 async fn put_parts(
     ours: &Side,
     theirs: &Side,
@@ -107,20 +108,28 @@ async fn put_parts(
     upload: &Action,
     parts: Vec<Part>,
 ) -> Result<bool> {
-    let mut sent = Vec::new();
-    for (range, part) in parts {
-        let attempt = || async {
-            put(ours, theirs, file, range.clone(), theirs.act(Method::PUT, &part)?).await
-        };
-        let Some(answer) = ours.client.transport.retry("copying a part", attempt).await? else {
-            return Ok(false);
-        };
+    let transport = &ours.client.transport;
+    let sends = Vec::from_iter(parts.iter().map(|(range, part)| {
+        transport.retry("copying a part", move || async move {
+            put(ours, theirs, file, range.clone(), theirs.act(Method::PUT, part)?).await
+        })
+    }));
+    let (mut answers, mut sent) =
+        (stream::iter(sends).buffered(ours.client.settings().streams).boxed(), Vec::new());
+    while let Some(answer) = answers.try_next().await? {
+        let Some(answer) = answer else { return Ok(false) };
         let etag = answer.headers().get(ETAG).and_then(|it| it.to_str().ok());
         let etag = etag.ok_or_else(|| Error::garbled("it gave a part no ETag"))?;
         sent.push(json!({ "partNumber": sent.len() + 1, "etag": etag }));
     }
-    let completion = theirs.act(Method::POST, &upload.at(upload.href.clone()))?;
-    theirs.post(completion, &json!({ "oid": file.oid, "parts": sent })).await.map(|()| true)
+    let (completion, body) =
+        (upload.at(upload.href.clone()), json!({ "oid": file.oid, "parts": sent }));
+    let join = || async { theirs.post(theirs.act(Method::POST, &completion)?, &body).await };
+    match transport.retry("joining the parts", join).await {
+        // An attempt whose answer was lost may have ended the upload.
+        Err(error) if !theirs.lacking(vec![file]).await?.is_empty() => Err(error),
+        _ => Ok(true),
+    }
 }
 
 /// Sends these bytes of a file as the body of `request`. `None` if this hub does not give the file.

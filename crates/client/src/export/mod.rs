@@ -90,15 +90,18 @@ impl Client {
         };
         // Theirs are read first, or this could undo an export that has overtaken it.
         let found = match theirs.refs().await {
-            Err(error) if error.status() == Some(404) => {
+            Ok(found) if !found.are_anothers => found,
+            Err(error) if error.status() != Some(404) => return Err(error),
+            // An old name leads to a repository that may have another owner.
+            _ => {
                 theirs.require_same_owner(&ours, &earlier).await?;
-                let advice = |error| {
-                    Error::NotExported(format!("create it on the other server first: {error}"))
+                let advice = |cause: &dyn std::fmt::Display| {
+                    Error::NotExported(format!("create it on the other server first: {cause}"))
                 };
-                theirs.client.create(&theirs.repository, true).await.map_err(advice)?;
-                theirs.refs().await?
+                theirs.client.create(&theirs.repository, true).await.map_err(|it| advice(&it))?;
+                let made = Some(theirs.refs().await?).filter(|it| !it.are_anothers);
+                made.ok_or_else(|| advice(&"that name leads to another repository there"))?
             }
-            found => found?,
         };
         let wanted = ours.refs().await?;
         // This comes after the refs, which may have what was committed once it was hidden.

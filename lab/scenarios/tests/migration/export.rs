@@ -1,9 +1,14 @@
 //! `tessera export`, and the way back to the legacy hub.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
 use anyhow::{Result, ensure};
 use lab_cluster::{ADMIN_TOKEN, LEGACY_TOKEN, Lie, Node};
 use lab_driver::{Client, Protocol, Repository};
 use lab_scenarios::overtake;
+use reqwest::Method;
 use serde_json::json;
 use tessera_chunking::Sha256;
 use tokio::process::Command;
@@ -24,7 +29,9 @@ async fn export_with(
     arguments: &[&str],
 ) -> Result<String> {
     let mut command = Command::new(lab_cluster::binary("tessera")?);
-    command.args(["export", "--attempts=1"]).args(arguments).env("TESSERA_URL", &from.url);
+    let has_attempts = arguments.iter().any(|it| it.starts_with("--attempts"));
+    command.arg("export").args((!has_attempts).then_some("--attempts=1"));
+    command.args(arguments).env("TESSERA_URL", &from.url);
     let output =
         command.env("TESSERA_TOKEN", ours).env("TESSERA_EXPORT_TOKEN", theirs).output().await?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -391,4 +398,40 @@ async fn a_repository_without_a_main_is_exported_again_and_again() -> Result<()>
     }
     ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == true);
     Ok(())
+}
+
+#[tokio::test]
+async fn an_export_does_not_follow_an_old_name_into_anothers_repository() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    world.old_model("ada/given").await?;
+    let operator = Client::new(&world.legacy.url).token(LEGACY_TOKEN);
+    ensure!(crate::git::rename(&operator, "ada/given", "bob/given").await == 200);
+    switch_with_the_word(&world).await?;
+    let model = world.model("ada/given");
+    model.create(true).await?;
+    model.push(Protocol::Xet, "main", "secret.pt", weights(1)).await?;
+    let to = format!("{}/ada/given", liar.url);
+    export_with((ADA, LEGACY_TOKEN), &world.gateway, &["ada/given", "--to", &to, "--force"])
+        .await?;
+    ensure!(operator.model("bob/given").large_files().await?.len() == 1);
+    ensure_file(&world.direct("ada/given"), "main", "secret.pt", &weights(1)).await
+}
+
+#[tokio::test]
+async fn a_refusal_to_join_the_parts_does_not_make_an_export_send_them_again() -> Result<()> {
+    let legacy = &["--git", "--multipart-threshold=1MB", "--part-size=500KB"];
+    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    let model = world.old_model(ID).await?;
+    switch_with_the_word(&world).await?;
+    model.push(Protocol::Xet, "main", "large.pt", weights(1)).await?;
+    let (parts, has_refused) = (Arc::new(AtomicU64::new(0)), AtomicBool::new(false));
+    let counted = parts.clone();
+    let is_first_joining = move |method: &Method, _: &str| {
+        let sent = counted.fetch_add(u64::from(method == Method::PUT), SeqCst);
+        method == Method::POST && sent > 0 && !has_refused.swap(true, SeqCst)
+    };
+    let _busy = liar.tell(Lie::refuse(is_first_joining, 503, ""));
+    export(&world.gateway, &["--all", "--to", &liar.url, "--attempts=3"]).await?;
+    assert_eq!(parts.load(SeqCst), weights(1).len().div_ceil(500_000) as u64);
+    ensure_file(&world.direct(ID), "main", "large.pt", &weights(1)).await
 }
