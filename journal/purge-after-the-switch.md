@@ -43,3 +43,9 @@ The job is struck off only after that, so a crash in between is made good. The w
 
 Some forty scenarios check that a tombstone follows renames, denials, drops and backups, each in a state of its own. One stored fixture cannot give them all, so
 `old_purges.rs` writes the records that 020d30f wrote.
+
+## A second look
+
+We tried again, on paper, to serve a purge before its repository is ordered to switch. [A quiet seal](quiet-seals.md) could fence the tombstone as it fences a switch. But a commit that was sent earlier can still land later, and name the file.
+A switch drops such a commit and applies it anew. Without a switch the hub keeps it, and its sender is owed either a file that has gone or a refusal of a commit that exists. That is `purge_passes_commit_on_its_way` again.
+To switch the repository unasked would take away the operator's way back. So the 409 stays.

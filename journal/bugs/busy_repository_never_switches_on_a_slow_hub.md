@@ -12,5 +12,4 @@
 
 **Cost.** A write to a repository whose seal has been broken three times makes one more metadata read. If its worker dies during a hold, it waits for up to 25 s.
 
-**What is left.** A later test switched with a hub that takes 2.2 s, with a git pusher, with commits of 9 s, and with three committers. At 3 s, the hub cannot be listed in eight even with nothing new, and the slowest push took 79 s in place of 49.
-With six committers, the import outlasts a hold, which is renewed only at each seal (`six_committers_outlast_the_hold_between_seals`). Renewing it during the import is the next thing to try.
+**Since then.** That was not enough for six committers, or for a slower hub. [Quiet seals](../quiet-seals.md) have replaced the doubling, and this test.

@@ -20,4 +20,5 @@ that adds no round trip. In a large one it adds the second `paths-info`, which i
 `pushes_and_migrated_files_keep_to_their_calls` was raised by as much. A commit whose parent is not the head makes one more request.
 While the hub's route for trees hangs, each commit waits a minute for it, and then lands. It waits out that route's `Retry-After` too.
 
-**Still open.** The script `two_false_answers_delete_a_folder` shows a case that remains, and is expected to fail.
+**Two false answers.** In a large tree, the second look now also asks for a file that the first page has just listed, and an answer without it is not believed. The commit is held until the hub recovers. That costs no request (`a_folder_of_a_large_tree_is_not_replaced_while_every_look_finds_nothing`).
+A hub that twice leaves out just the folder still gets it replaced.

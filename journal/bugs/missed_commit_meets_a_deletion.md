@@ -13,6 +13,7 @@ The neighbouring case was worse. If the repository had gone *before* the gateway
 
 A commit that the hub has made is otherwise never refused, because a restore could show it. Here the restore repeats the deletion (`models/removals.pml`). No model has both the switch and that deletion.
 
-**Test.** `a_commit_that_misses_the_switch_of_a_repository_which_is_then_deleted_gets_a_404` and `a_commit_that_misses_the_switch_and_a_rename_is_not_acknowledged`.
+**Undone in part.** After an undelete, `verify` kept that commit on a `legacy-` branch, so the 404 had had an effect. It is now a 503, like every other commit that the hub has made and that cannot be applied anew. So this race can again give an error with no fault.
+To record the refusal was rejected: an undelete or a restore can miss that record.
 
-**Cost.** If the repository is undeleted after that 404, the commit is still on the hub, and `verify` keeps it on a `legacy-` branch. A restore from before the switch with `--bring-back` shows it too.
+**Test.** `a_commit_that_misses_the_switch_of_a_repository_which_is_then_deleted_is_not_called_refused` and `a_commit_that_misses_the_switch_and_a_rename_is_not_acknowledged`.

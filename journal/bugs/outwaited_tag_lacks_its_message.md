@@ -13,4 +13,6 @@ To store the words under the tag and its commit would not have been enough: the 
 
 **Test.** `a_write_that_was_outwaited_is_not_acknowledged_and_leaves_the_words_of_the_tag_that_stands` and `a_tag_whose_answer_is_lost_has_its_message_and_a_refused_one_leaves_none`.
 
-**Cost.** A tag with a message takes one more list of refs and one more transaction. Of two creations that both get a 503, the tag may show the words of the one that did not make it.
+**Cost.** A tag with a message takes one more list of refs and one more transaction.
+
+**Two creations that both get a 503** used to leave the first one's words, although the second may have made the tag. An offer with other words now cancels an earlier one, and the tag shows none (`a_tag_never_shows_the_words_of_a_creation_that_failed`).

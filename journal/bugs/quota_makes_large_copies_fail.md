@@ -1,4 +1,4 @@
-# Under a quota, a large copy can outlast its client (open)
+# Under a quota, a large copy can outlast its client
 
 **How it showed.** Before the freeze, boto3 gave up after 60 s on a single CopyObject that the old server would have made in a second.
 
@@ -6,8 +6,8 @@
 
 **Cause.** [The quota's rule](rotated_checkpoints_escape_the_quota.md) sends such a copy's bytes through the gateway.
 
-**Fix.** None was tried. We kept that rule, since without it a quota has no effect. A copy in parts works. Left to try: let the old server copy, and give the new key our file in a transaction that holds its root.
+**Fix.** The gateway still stores the file, so that it counts, but the old server is asked to copy it and is sent no bytes.
 
-**Test.** The script of this name, in `lab/scenarios/known-issues/`.
+**Test.** `a_copy_under_a_quota_is_made_by_the_old_server`.
 
-**Cost.** None.
+**What remains.** The gateway reads the whole file, from its own copy if it has one. A copy that asks for a new kind of checksum is still uploaded.

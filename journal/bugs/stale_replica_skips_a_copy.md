@@ -17,7 +17,9 @@ At first an error, five seconds of silence or [a fourth head](two_replicas_skip_
 The replica was still believed if the hub looks at a commit's files before its parent. [A trial](../trying-the-hub.md) now finds such a hub, and the request is refused until the operator waives that.
 It was also believed if the list of refs lacked the branch, or had a tag of its name. The hub's objection to the parent now counts as proof of the branch.
 
-**What remains.** A name that is both a branch and a tag is believed if the commit that is shown is the tag's, or is neither's in the list.
+A name that is both a branch and a tag was believed if the commit that was shown was the tag's, or was neither's. Now any other commit means the branch. The tag's is believed only if the list has the branch elsewhere, and the hub then shows it again (`a_stale_head_is_not_believed_because_a_tag_has_its_branchs_name`).
+
+**What remains.** The tag's commit is believed if the list lacks the branch, or if replicas with different lags take turns.
 
 **Test.** `a_hub_that_fails_its_trial_is_sent_no_probe_and_is_believed_only_by_a_waiver`, and
 `an_error_confirms_no_head_for_the_library`, `a_replica_that_keeps_moving_is_not_taken_for_a_busy_branch` and `the_library_does_not_compare_a_copy_at_a_commit_that_the_branch_has_left` in `lab/scenarios/tests/migration/commits.rs`.

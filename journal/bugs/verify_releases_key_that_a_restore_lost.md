@@ -12,4 +12,6 @@
 
 **Cost.** The operator must settle each such key. No format changes.
 
-**Still open.** A verdict from before the backup is not withdrawn, since the old server is usually off by then, and the takeover could never end. A hub's `verify` also passes over a file that a restore has purged. There only a purge, a prune or a repository's deletion sweeps a file, and a purged file must not be imported again.
+**A verdict from before the backup** used to stand, since the old server is usually off by then, and the takeover could never end. Such a restore now outdates it, as an upgrade does: it is withdrawn once the server is seen to be on (`a_verdict_does_not_outlast_a_restore_that_loses_a_key_of_a_running_server`).
+
+**Still open.** A hub's `verify` also passes over a file that a restore has purged. There only a purge, a prune or a repository's deletion sweeps a file, and a purged file must not be imported again.
