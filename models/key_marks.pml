@@ -3,7 +3,7 @@
  * followed the last write here. Each -DBUG_* removes one rule. */
 #define NOT_NAMED 255
 
-byte bucket = 1, changes;         /* the old bucket's ETag, and how often the key was written here */
+byte bucket = 1, changes;         /* the old bucket's ETag with its date, and how often the key was written here */
 bool marked[4], frozen, imported, directIsLast;
 byte named[4] = NOT_NAMED;
 

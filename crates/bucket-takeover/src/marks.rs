@@ -1,7 +1,8 @@
 //! The objects that the legacy bucket had with our knowledge (`models/key_marks.pml`).
 //!
 //! A write here replaces a key's record, so `verify` needs another way to tell the old object under that
-//! key from a direct write. Clocks cannot tell them apart, and ETags can.
+//! key from a direct write. No comparison of clocks can tell them apart. ETags can, with the object's own date
+//! where the bucket has shown that.
 //!
 //! Invariant (kept): an object is marked only if a listing showed it before the freeze, a gateway
 //! wrote it, or we imported it.
@@ -12,8 +13,8 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_buckets::{Error, Layout, Result, hold};
 use tessera_chunking::Sha256;
-use tessera_keyspace::{Custody, Keyspace};
-use tessera_metadata::{Key, Metadata, Record, Transaction};
+use tessera_keyspace::{Custody, Keyspace, Object};
+use tessera_metadata::{FormatLevel, Key, Metadata, Record, Transaction};
 use tessera_runtime::Timestamp;
 
 const MARKS_IN_A_RECORD: usize = 4096;
@@ -26,6 +27,19 @@ impl Mark {
     pub(crate) fn of(key: &str, etag: &str) -> Self {
         let hash = Sha256::of(format!("{etag}\"{key}").as_bytes());
         Self(*hash.as_ref().first_chunk().expect("a hash is longer"))
+    }
+
+    /// Also stands for the second in which the object was made, so a later write of its bytes does not match.
+    pub(crate) fn dated(key: &str, object: &Object) -> Self {
+        Self::of(key, &format!("{} at {}", object.etag, object.modified.0 / 1000))
+    }
+
+    /// For an object that the legacy bucket has shown. An earlier release's `verify` knows no dated marks.
+    pub(crate) fn of_shown(metadata: &Metadata, key: &str, object: &Object) -> Self {
+        match metadata.has_seen_format(FormatLevel::SIX) {
+            true => Self::dated(key, object),
+            false => Self::of(key, &object.etag),
+        }
     }
 }
 

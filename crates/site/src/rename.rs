@@ -45,7 +45,7 @@ impl Visit {
                 Err(_) if !is_known => return Err(tessera_hub::Error::TokenNeeded.into()),
                 Err(error) => return Err(failed(error)),
             };
-            match self.send_write(request).await {
+            match passing.send_rename(&renaming, self.send_write(request)).await {
                 Outcome::Refused(reply) => {
                     passing.call_off_rename(renaming).await;
                     self.relay(reply?)

@@ -12,7 +12,6 @@ use tokio::time::timeout;
 use super::Gateway;
 use crate::attachment::is_released;
 use crate::hidden::{folders_of, id_of, markers};
-use crate::marks::may_lack_tombstones;
 
 /// For a server that `verify` has released, and that may be off.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -48,7 +47,7 @@ impl Gateway {
         if has_record(layout, key).await? {
             return Ok(true);
         }
-        if self.is_doubtful(layout, key).await? || !self.has_there(layout, key).await? {
+        if self.hidden.is_doubtful(layout, key).await? || !self.has_there(layout, key).await? {
             return Ok(false);
         }
         // If its import outlasts the request, `verify` names it and `migrate start` fetches it.
@@ -76,7 +75,7 @@ impl Gateway {
             Some(Met::Traced) if is_early => return Ok(false),
             _ => {}
         }
-        if self.is_doubtful(layout, prefix).await? || self.is_gone(layout, prefix).await? {
+        if self.hidden.is_doubtful(layout, prefix).await? || self.is_gone(layout, prefix).await? {
             return Ok(false);
         }
         if is_early {
@@ -168,15 +167,6 @@ impl Gateway {
             unknown.extend((!is_plain).then_some(folder));
         }
         self.hidden.any_hides(layout, unknown).await
-    }
-
-    /// Whether only the operator can say if this key was deleted.
-    async fn is_doubtful(&self, layout: &Layout, key: &str) -> Result<bool> {
-        let is_born_here = match layout.find(key).await {
-            Err(Error::NotSwitched) => false,
-            found => found?.is_none_or(|it| it.is_born_here),
-        };
-        Ok(is_born_here && may_lack_tombstones(&self.notes.metadata, layout).await?)
     }
 
     /// Whether the bucket has been released, and does not answer.

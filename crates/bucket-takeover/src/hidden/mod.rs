@@ -21,6 +21,7 @@ use tessera_store::Store;
 
 pub(crate) use self::log::replay;
 use crate::legacy::{Error as LegacyError, Legacy};
+use crate::marks::may_lack_tombstones;
 
 const COMMITS_AT_ONCE: usize = 8;
 const FOLDERS_AT_ONCE: usize = 8;
@@ -65,7 +66,13 @@ impl HiddenKeys {
         self.any_is_a_key(layout, folders).await
     }
 
-    /// Keeps all the keys that the legacy bucket lists for a prefix, and returns them.
+    /// Whether only the operator can say if this key was deleted.
+    pub(crate) async fn is_doubtful(&self, layout: &Layout, key: &str) -> Result<bool> {
+        Ok(is_born_here(layout, key).await?
+            && may_lack_tombstones(self.store.metadata(), layout).await?)
+    }
+
+    /// Keeps the keys that the legacy bucket lists for a prefix, unless they are doubtful, and returns them.
     pub(crate) async fn keep_listed(
         &self,
         layout: &Layout,
@@ -74,10 +81,16 @@ impl HiddenKeys {
         let selection = Selection { prefix, ..Selection::default() };
         let entries = self.legacy.entries(&layout.bucket, selection, usize::MAX);
         let pages = entries.try_chunks(Change::AT_ONCE).map_err(|error| Error::from(error.1));
+        let has_doubts = may_lack_tombstones(self.store.metadata(), layout).await?;
         let keep = |page: Vec<Listed>| async move {
-            let keys = Vec::from_iter(page.iter().map(|it| &*it.name));
-            self.keep_unless_recorded(layout, &keys).await?;
-            Ok(Vec::from_iter(page.into_iter().map(|it| it.name)))
+            let mut keys = Vec::new();
+            for Listed { name, .. } in page {
+                if !has_doubts || !is_born_here(layout, &name).await? {
+                    keys.push(name);
+                }
+            }
+            self.keep_unless_recorded(layout, &Vec::from_iter(keys.iter().map(|it| &**it))).await?;
+            Ok(keys)
         };
         let kept = pages.map_ok(keep).try_buffered(COMMITS_AT_ONCE).try_concat().await?;
         Ok(BTreeSet::from_iter(kept))
@@ -134,6 +147,13 @@ impl HiddenKeys {
             self.keep(layout, &Vec::from_iter(page.iter().map(|it| &*it.name))).await
         };
         pages.try_for_each_concurrent(COMMITS_AT_ONCE, keep).await
+    }
+}
+
+async fn is_born_here(layout: &Layout, key: &str) -> Result<bool> {
+    match layout.find(key).await {
+        Err(Error::NotSwitched) => Ok(false),
+        found => Ok(found?.is_none_or(|it| it.is_born_here)),
     }
 }
 

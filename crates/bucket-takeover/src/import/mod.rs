@@ -309,7 +309,8 @@ impl Pass<'_> {
                 let lacking =
                     changes.iter().zip(held).filter(|it| matches!(it.1, Held::Unknown(_)));
                 let objects = lacking.filter_map(|(it, _)| Some((it.key, it.put?.0)));
-                let marks = Vec::from_iter(objects.map(|(key, it)| Mark::of(key, &it.etag)));
+                let marks =
+                    Vec::from_iter(objects.map(|(key, it)| Mark::of_shown(self.metadata, key, it)));
                 let mut also = Transaction::new(keys.repository().partition());
                 Marks(self.metadata, keys).add_in(&mut also, &marks);
                 keys.import(&changes, Some(also)).await

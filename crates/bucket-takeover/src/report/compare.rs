@@ -65,6 +65,12 @@ struct Background {
 }
 
 impl Background {
+    fn is_marked(&self, key: &str, object: &Object) -> bool {
+        [Mark::of(key, &object.etag), Mark::dated(key, object)]
+            .iter()
+            .any(|it| self.marks.contains(it))
+    }
+
     /// Whether a noted write would make this object.
     fn expects(&self, key: &str, object: &Object) -> bool {
         [&*object.etag, ANY_ETAG].iter().any(|etag| self.late_marks.contains(&Mark::of(key, etag)))
@@ -216,8 +222,7 @@ impl Comparison<'_> {
         // No client has deleted it here. Only a late write explains that the legacy bucket has it, and
         // not if it had the same before.
         let absent_here = async |theirs: &Object| {
-            let is_old =
-                known.marks.contains(&Mark::of(&key, &theirs.etag)) && !was_deleted().await?;
+            let is_old = known.is_marked(&key, theirs) && !was_deleted().await?;
             match known.expects(&key, theirs) && !is_old {
                 true => Ok(late("is only in the legacy bucket")),
                 false => self.object((&key, theirs), Reason::UnreadableKey, LEFT_BEHIND).await,
@@ -303,7 +308,7 @@ impl Comparison<'_> {
         ours: Option<Object>,
         known: &Background,
     ) -> Result<Outcome> {
-        if known.marks.contains(&Mark::of(key, &theirs.etag))
+        if known.is_marked(key, theirs)
             || known.expects(key, theirs)
             || ours.as_ref().is_some_and(|ours| ours.etag == theirs.etag)
         {

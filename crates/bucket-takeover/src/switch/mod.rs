@@ -143,7 +143,7 @@ impl Switcher {
         let (mut dotted, mut marks) = (None, BTreeSet::new());
         while let Some((key, object)) = keys.try_next().await? {
             (count, bytes) = (count + 1, bytes.saturating_add(object.size));
-            marks.insert(Mark::of(&key, &object.etag));
+            marks.insert(Mark::of_shown(&self.notes.metadata, &key, &object));
             dotted = dotted.or(is_dotted(&key).then_some(key));
         }
         progress.found(bytes);

@@ -124,7 +124,14 @@ impl Client {
             Exported { refs: wanted.ids.len(), changed_refs: moves.len(), ..Exported::default() };
         large_files::copy(&ours, &theirs, &wanted, &mut done).await?;
         if !moves.is_empty() {
-            theirs.push(&ours, &found, &moves).await?;
+            // Git makes no ref in the push that deletes another in its way.
+            let new = Vec::from_iter(wanted.ids.keys().filter(|it| !found.ids.contains_key(*it)));
+            let (in_the_way, others): (Vec<_>, Vec<_>) = (moves.into_iter()).partition(|it| {
+                !wanted.ids.contains_key(&it.name) && new.iter().any(|new| overlap(new, &it.name))
+            });
+            for moves in [in_the_way, others].iter().filter(|it| !it.is_empty()) {
+                theirs.push(&ours, &found, moves).await?;
+            }
             let now = theirs.refs().await?;
             let undone =
                 theirs.sparing_its_own_branch(wanted.moves_from(&now), &now, &wanted).await?;

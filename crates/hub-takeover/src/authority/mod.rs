@@ -6,4 +6,5 @@ pub(crate) mod lasting_log;
 pub(crate) mod missed_commits;
 pub(crate) mod pending_writes;
 pub(crate) mod sealed_reads;
+pub(crate) mod standing_note;
 pub(crate) mod write_log;

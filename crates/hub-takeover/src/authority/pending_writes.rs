@@ -27,13 +27,14 @@ use tessera_runtime::{Timestamp, fault, random};
 use tessera_store::RepositoryId;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::Result;
 use crate::authority::write_log::LogEntry;
 use crate::keys::by_name;
+use crate::{Error, Result};
 
 /// After this, a note is taken to be of a node that has died.
 pub(crate) const NOTE_LIFETIME: Duration = Duration::from_secs(10);
 const PASSED: &str = "passed";
+const RENAME: &str = "renaming now";
 const POLL: Duration = Duration::from_millis(10);
 
 /// The note of a write that is on its way to the legacy hub.
@@ -200,22 +201,32 @@ impl PendingWrites {
         Ok(())
     }
 
-    /// Waits for the writes that have been noted until now.
+    /// Waits for the writes that have been noted until now. Fails while the hub is still busy with a rename,
+    /// which would leave a repository under each name if a switch outwaited it.
     pub(crate) async fn await_noted_writes(&self, name: &RepositoryName) -> Result<()> {
-        self.await_all(by_name(&self.catalog, name)).await
+        let were_any = self.await_all(by_name(&self.catalog, name)).await?;
+        match were_any && self.metadata.get(&self.rename_key(name)).await?.is_some() {
+            true => Err(Error::Overtaken),
+            false => Ok(()),
+        }
+    }
+
+    /// Where a gateway [keeps a note standing](super::standing_note) while the hub has a rename of this name.
+    pub(crate) fn rename_key(&self, name: &RepositoryName) -> Key<UnderWay> {
+        by_name(&self.catalog, name).with(RENAME)
     }
 
     /// Waits for those of them that are passed on unread.
     pub(crate) async fn await_passed_writes(&self, name: &RepositoryName) -> Result<()> {
-        self.await_all(by_name(&self.catalog, name).with(PASSED)).await
+        self.await_all(by_name(&self.catalog, name).with(PASSED)).await.map(drop)
     }
 
-    /// A note the other way round: a worker writes it, and passed writes wait for it (`switch/hold.rs`).
-    /// In a repository that [needs quiet](needs_quiet), all writes do.
-    pub(crate) async fn hold_writes(&self, of: RepositoryId) -> Result<Option<Note>> {
-        let (key, mut transaction) = (hold_key(of), Transaction::new(of.partition()));
-        transaction.put(&key, &UnderWay { until: Timestamp::now() + NOTE_LIFETIME });
-        Ok(self.metadata.commit(transaction).await?.version().map(|version| Note(key, version)))
+    /// Writes a note, or renews it, whatever has become of its repository.
+    pub(crate) async fn put_note(&self, key: &Key<UnderWay>) -> Result<Option<Note>> {
+        let mut transaction = Transaction::new(key.partition());
+        transaction.put(key, &UnderWay { until: Timestamp::now() + NOTE_LIFETIME });
+        let version = self.metadata.commit(transaction).await?.version();
+        Ok(version.map(|version| Note(key.clone(), version)))
     }
 
     /// What a passed write must wait for, if they are being held.
@@ -253,16 +264,19 @@ impl PendingWrites {
         Ok(found)
     }
 
-    async fn await_all(&self, prefix: Key<UnderWay>) -> Result<()> {
+    /// Returns whether there were any.
+    async fn await_all(&self, prefix: Key<UnderWay>) -> Result<bool> {
         let deadline = Instant::now() + NOTE_LIFETIME;
         let notes: Vec<_> = self.metadata.scan_all(prefix).try_collect().await?;
-        for (key, note) in notes {
-            self.await_note(&key, &note, deadline).await?;
+        for (key, note) in &notes {
+            self.await_note(key, note, deadline).await?;
         }
-        Ok(())
+        Ok(!notes.is_empty())
     }
 }
 
-fn hold_key(of: RepositoryId) -> Key<UnderWay> {
+/// A *hold* is a note the other way round: a worker keeps it standing, and passed writes wait for it
+/// (`refs/marker.rs`). In a repository that [needs quiet](needs_quiet), all writes do.
+pub(crate) fn hold_key(of: RepositoryId) -> Key<UnderWay> {
     Key::new(of.partition()).with(Sha256::of(format!("hold {of}").as_bytes()).0)
 }

@@ -4,6 +4,8 @@
 //! name's record stands for the repository. The new name's note is written together with that name's
 //! record, so a creation here either waits for the note or fails to claim the name (`models/passed.pml`).
 
+use std::time::Duration;
+
 use tessera_catalog::{Error as CatalogError, Repository, RepositoryName};
 use tessera_migration::is_switched;
 use tessera_runtime::fault;
@@ -11,7 +13,10 @@ use tessera_runtime::fault;
 use super::{PassedWrite, ProxyRules};
 use crate::authority::forwarding_rule::patiently;
 use crate::authority::pending_writes::Note;
+use crate::authority::standing_note::StandingNote;
 use crate::{Cause, Error, Result};
+
+const LONGEST_RENAME: Duration = Duration::from_secs(600);
 
 /// A rename that a switch of the old name, and a creation under the new, wait for.
 #[must_use]
@@ -68,6 +73,18 @@ impl ProxyRules {
             }
             _ => Ok(None),
         }
+    }
+
+    /// Runs the request that sends a rename. Until that is answered, no switch goes ahead without it.
+    pub async fn send_rename<T>(&self, renaming: &Renaming, request: impl Future<Output = T>) -> T {
+        let key = self.pending_writes.rename_key(&renaming.write.to.name);
+        let note = StandingNote::new(&self.pending_writes, key, LONGEST_RENAME);
+        note.during(async {
+            // Without it, the rename only has the time that any write has.
+            note.begin().await.ok();
+            request.await
+        })
+        .await
     }
 
     /// Ends a rename that the hub has refused.

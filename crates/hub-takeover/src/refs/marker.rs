@@ -18,7 +18,7 @@ use tessera_store::{RepositoryId, Store};
 use tokio::time::{Instant, sleep};
 
 use super::RefChecks;
-use crate::switch::hold::Hold;
+use crate::authority::standing_note::StandingNote;
 use crate::switch::waiver::require_waived;
 use crate::{Error, Obstacle, OldCopies, Reason, Result};
 
@@ -28,13 +28,13 @@ const SHORTEST_POLL: Duration = Duration::from_millis(50);
 
 /// What one worker's attempts at a switch have done about its markers.
 pub(crate) struct Marking<'a> {
-    pub(crate) hold: &'a Hold<'a>,
+    pub(crate) hold: &'a StandingNote<'a>,
     /// Those that the hub has, and has yet to list.
     awaited: Vec<RefName>,
 }
 
 impl<'a> Marking<'a> {
-    pub(crate) fn new(hold: &'a Hold<'a>) -> Self {
+    pub(crate) fn new(hold: &'a StandingNote<'a>) -> Self {
         Self { hold, awaited: Vec::new() }
     }
 }

@@ -435,3 +435,16 @@ async fn a_refusal_to_join_the_parts_does_not_make_an_export_send_them_again() -
     assert_eq!(parts.load(SeqCst), weights(1).len().div_ceil(500_000) as u64);
     ensure_file(&world.direct(ID), "main", "large.pt", &weights(1)).await
 }
+
+#[tokio::test]
+async fn one_export_replaces_a_branch_by_one_that_git_could_not_hold_beside_it() -> Result<()> {
+    let (world, liar) = world_with_git(Setup::default()).await?;
+    let (model, all) = (world.model(ID), ["--all", "--to", &liar.url]);
+    model.create_branch("run/1", "main").await?;
+    switch_with_the_word(&world).await?;
+    model.delete_branch("run/1").await?;
+    model.create_branch("run", "main").await?;
+    export(&world.gateway, &all).await?;
+    assert_eq!(texts(&world.direct(ID).refs().await?["branches"], "name"), ["main", "run"]);
+    Ok(())
+}

@@ -305,6 +305,24 @@ pub(crate) async fn rename(client: &Client, from: &str, to: &str) -> u16 {
 }
 
 #[tokio::test]
+async fn a_switch_does_not_outwait_a_rename_that_the_hub_is_slow_to_make() -> Result<()> {
+    let (mut world, liar) = world_with_git(Setup::default()).await?;
+    copy(&world).await?;
+    let is_rename = |_: &_, path: &str| path == "/api/repos/move";
+    let slow = liar.tell(Lie::late(std::time::Duration::from_secs(13)).only(is_rename));
+    let (model, renamed) = (world.model(ID), world.model("ada/renamed"));
+    let (answer, switched) = tokio::join!(rename(model.client(), ID, renamed.id()), async {
+        slow.told(1).await?;
+        world.switch_all().await
+    });
+    switched?;
+    assert_eq!(answer, 200);
+    world.switch_all().await?;
+    world.turn_off().await?;
+    ensure_head(&model, &write_note(&renamed, "second").await?, "second").await
+}
+
+#[tokio::test]
 async fn a_rename_is_passed_on_and_takes_git_and_the_history_with_it() -> Result<()> {
     let (mut world, _liar) = world_with_git(Setup::default()).await?;
     let (ada, checkout) = (world.model(ID).client().clone(), Checkout::of(&world, ID, ADA).await?);

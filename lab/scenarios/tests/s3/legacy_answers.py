@@ -232,6 +232,19 @@ def a_direct_write_is_found_although_the_key_has_changed_here():
     finish()
 
 
+def a_direct_write_of_the_old_bytes_is_found():
+    def write_there():
+        put_there("key", b"old")
+        return legacy.head_object(**at("key"))["LastModified"]
+
+    first = write_there()
+    finish()
+    put("key", b"ours")
+    while write_there() == first:
+        pass
+    assert '"key" was written to the legacy bucket directly' in failing("migrate", "verify")
+
+
 def old_objects_are_no_direct_writes():
     put_there("deleted", b"old")
     for name in ("early", "late"):

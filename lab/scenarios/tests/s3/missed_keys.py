@@ -283,6 +283,13 @@ def fetch_only_the_keys_that_are_picked():
     assert keys() == ["a/picked", "b"]
 
 
+def list_a_hidden_folder_above_doubtful_keys():
+    fill(["run/in/deeper/deleted"])
+    fill(["run"])
+    put("run", b"ours")
+    assert under("run/in/") == []
+
+
 def refused_writes_block_nothing():
     for name in ("logs//x", "logs/.. /x", "logs/../x", "x" * 300):
         try:

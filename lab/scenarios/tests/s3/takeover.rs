@@ -320,6 +320,12 @@ async fn a_key_whose_deletion_may_have_left_no_record_is_fetched_only_by_name() 
     site.call("missed_keys", "fetch_only_the_keys_that_are_picked").await
 }
 
+#[tokio::test]
+async fn no_listing_brings_back_a_key_whose_deletion_may_have_left_no_record() -> Result<()> {
+    let (_minio, site) = switched_at_depth_without::<Marked>(3).await?;
+    site.call("missed_keys", "list_a_hidden_folder_above_doubtful_keys").await
+}
+
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Spelling(bool);
 
@@ -336,7 +342,11 @@ impl Record for Marked {
 
 /// A switched bucket whose root lacks a record that version 0.2 did not write.
 async fn switched_without<R: Record>() -> Result<(Minio, Site)> {
-    let (minio, mut site) = in_front_of_minio(1).await?;
+    switched_at_depth_without::<R>(1).await
+}
+
+async fn switched_at_depth_without<R: Record>(depth: u8) -> Result<(Minio, Site)> {
+    let (minio, mut site) = in_front_of_minio(depth).await?;
     for verb in ["start", "wait"] {
         site.node.operator.run(&["migrate", verb]).await?;
     }
@@ -509,6 +519,7 @@ python_tests! {
     a_leading_slash_needs_no_use_before_the_switch: legacy_answers.a_leading_slash_needs_no_use_before_the_switch at 0,
     verify_finds_a_direct_write_to_a_key_that_has_changed_here:
         legacy_answers.a_direct_write_is_found_although_the_key_has_changed_here at 0,
+    verify_finds_a_direct_write_of_the_old_bytes: legacy_answers.a_direct_write_of_the_old_bytes_is_found at 0,
     a_copy_under_a_quota_is_made_by_the_old_server: legacy_answers.a_counted_copy_is_not_uploaded at 1,
     a_quota_stops_a_forwarded_copy_and_no_import: legacy_answers.a_quota_stops_a_copy_and_no_import at 1,
     a_commit_puts_no_key_where_s3_does_not_look: legacy_answers.a_commit_puts_no_key_where_s3_does_not_look at 1,
