@@ -319,7 +319,7 @@ async fn a_switch_does_not_outwait_a_rename_that_the_hub_is_slow_to_make() -> Re
     assert_eq!(answer, 200);
     world.switch_all().await?;
     world.turn_off().await?;
-    ensure_head(&model, &write_note(&renamed, "second").await?, "second").await
+    ensure_head(&renamed, &write_note(&renamed, "second").await?, "second").await
 }
 
 #[tokio::test]
