@@ -12,3 +12,5 @@
 **Test.** `a_key_that_may_not_delete_blocks_until_its_rights_are_stated`.
 
 **Cost.** Up to 100 requests for each worker and order. A policy for a deeper folder or a single key is not found. No limit here says "write, but do not delete", so the operator chooses between a key that only reads and one that may delete.
+
+**Since then.** It is tried in every top folder and in 256 inner ones, eight at a time. With over 4,096 at the top, the operator is asked. That is up to 13,000 requests for each worker and order. The test is `the_key_is_tried_in_every_top_folder_and_in_inner_ones`.

@@ -1,11 +1,12 @@
 //! The legacy bucket's access key, which applications go on using here, also once that bucket is off.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{EncryptedText, Token, TokenId};
-use tessera_metadata::{Key, Record};
+use tessera_metadata::{FormatLevel, Key, Record};
 use tokio::time::Instant;
 
 use crate::{Buckets, Result};
@@ -28,6 +29,15 @@ impl Record for LegacyKey {
     const REPEATABLE: bool = true;
 }
 
+/// The legacy buckets with which a key has been given. It is stored under the key's id.
+#[derive(Serialize, Deserialize)]
+struct KeysBuckets(BTreeSet<String>);
+
+impl Record for KeysBuckets {
+    const TABLE: &'static str = tessera_metadata::table!("s3-legacy-key-buckets", ByKey);
+    const REPEATABLE: bool = true;
+}
+
 #[tessera_runtime::boxed]
 impl Buckets {
     /// The table of these keys. Its records are of no use without the signing secret.
@@ -36,7 +46,8 @@ impl Buckets {
     /// Makes a key that another server issued a key of `user`.
     pub async fn adopt_key(&self, user: &str, access_key_id: &str, secret: &str) -> Result<()> {
         let mut token = self.0.accounts.adopt_access_key(user, access_key_id).await?;
-        let (metadata, place) = (self.0.store.metadata(), self.place_of_key(access_key_id));
+        let (metadata, place) =
+            (self.0.store.metadata(), self.place_of_key::<LegacyKey>(access_key_id));
         let stored = metadata.get(&place).await?.map(|it| it.value);
         if let Some(stored) = &stored {
             if self.is_retired(stored) {
@@ -56,9 +67,33 @@ impl Buckets {
         Ok(())
     }
 
+    /// Records that a key has been given with these buckets. Returns false if the store cannot hold that yet.
+    pub async fn note_buckets_of_key(
+        &self,
+        access_key_id: &str,
+        buckets: &BTreeSet<String>,
+    ) -> Result<bool> {
+        let metadata = self.0.store.metadata();
+        if !metadata.has_format(FormatLevel::SIX).await? {
+            return Ok(false);
+        }
+        let known = self.buckets_of_key(access_key_id).await?.unwrap_or_default();
+        if !known.is_superset(buckets) {
+            metadata.put(&self.place_of_key(access_key_id), &KeysBuckets(&known | buckets)).await?;
+        }
+        Ok(true)
+    }
+
+    /// All that have been so recorded.
+    pub async fn buckets_of_key(&self, access_key_id: &str) -> Result<Option<BTreeSet<String>>> {
+        let place = self.place_of_key::<KeysBuckets>(access_key_id);
+        Ok(self.0.store.metadata().get(&place).await?.map(|it| it.value.0))
+    }
+
     /// Records that a key's `token` has been revoked only because its server no longer knew it.
     pub async fn retire_key(&self, access_key_id: &str, token: TokenId) -> Result<()> {
-        let (metadata, place) = (self.0.store.metadata(), self.place_of_key(access_key_id));
+        let (metadata, place) =
+            (self.0.store.metadata(), self.place_of_key::<LegacyKey>(access_key_id));
         if metadata.get(&place).await?.is_some_and(|it| it.value.token == token) {
             let secret = self.0.hub.signer().seal_text("");
             metadata.put(&place, &LegacyKey { token, secret }).await?;
@@ -68,7 +103,7 @@ impl Buckets {
 
     /// The revoked token of a key that has been retired.
     pub async fn retired_key(&self, access_key_id: &str) -> Result<Option<Token>> {
-        match self.0.store.metadata().get(&self.place_of_key(access_key_id)).await? {
+        match self.0.store.metadata().get(&self.place_of_key::<LegacyKey>(access_key_id)).await? {
             Some(it) if self.is_retired(&it.value) => {
                 Ok(self.0.accounts.token(it.value.token).await?)
             }
@@ -106,7 +141,8 @@ impl Buckets {
             Some((record, read_at)) if read_at.elapsed() < REMEMBERED_FOR => record,
             _ if id.len() > LONGEST_ID_BYTES => return Ok(None),
             _ => {
-                let found = self.0.store.metadata().get(&self.place_of_key(id)).await?;
+                let found =
+                    self.0.store.metadata().get(&self.place_of_key::<LegacyKey>(id)).await?;
                 let Some(found) = found else { return Ok(None) };
                 self.0.legacy_keys.insert(id.into(), (found.value.clone(), Instant::now()));
                 found.value
@@ -116,7 +152,7 @@ impl Buckets {
         Ok(secret.map(|secret| (record.token, secret)))
     }
 
-    fn place_of_key(&self, id: &str) -> Key<LegacyKey> {
+    fn place_of_key<R: Record>(&self, id: &str) -> Key<R> {
         Key::new(self.0.store.metadata().partition_of(id.as_bytes())).with(id)
     }
 }

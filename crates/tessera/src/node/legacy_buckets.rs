@@ -93,17 +93,10 @@ impl LegacyBuckets {
     ) -> Result<(Buckets, BucketTakeover, ReplacedKeys)> {
         let Self { server, settings, credentials: present } = self;
         let (owner, given) = (settings.owner.clone(), settings.buckets.clone());
-        let (id, secret) = (&present.access_key_id, &present.secret_access_key);
         let catalog = hub.catalog().clone();
         let unattached = Unattached::new(store.clone(), catalog.clone(), server.clone(), settings);
         let buckets =
             Buckets::new(hub, store.clone(), accounts.clone(), Some(unattached.upstream()));
-        let attach = || async {
-            let takeover = unattached.attach(&buckets).await?;
-            buckets.adopt_key(&owner, id, secret).await.map_err(Error::from)?;
-            Ok::<_, AdminError>(takeover)
-        };
-        let takeover = until_answered(log_wait, attach).await?;
         let replaced = ReplacedKeys {
             buckets: buckets.clone(),
             store,
@@ -113,6 +106,14 @@ impl LegacyBuckets {
             given,
             present,
         };
+        let (id, secret) = (&replaced.present.access_key_id, &replaced.present.secret_access_key);
+        let attach = || async {
+            let takeover = unattached.attach(&buckets).await?;
+            replaced.hand_limits_on(&owner).await?;
+            buckets.adopt_key(&owner, id, secret).await.map_err(Error::from)?;
+            Ok::<_, AdminError>(takeover)
+        };
+        let takeover = until_answered(log_wait, attach).await?;
         Ok((buckets, takeover, replaced))
     }
 }

@@ -2,15 +2,17 @@
 //!
 //! Invariant: a key from an earlier start is revoked only if the server takes the present key and says
 //! that it does not know the earlier one. So both work while an application moves from one to the other.
+//! A key replaces only those that came with none but its own buckets, and has no more rights than they had.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tessera_accounts::Accounts;
-use tessera_admin::RevocationLog;
-use tessera_bucket_takeover::LegacyBucketSpec;
+use tessera_accounts::{Accounts, Scope};
+use tessera_admin::{Error as AdminError, RevocationLog};
 use tessera_bucket_takeover::legacy::{Credentials, Error as LegacyError, HttpS3, LegacyS3};
+use tessera_bucket_takeover::{Error, LegacyBucketSpec};
 use tessera_buckets::{Buckets, Layout};
 use tessera_catalog::Catalog;
 use tessera_store::Store;
@@ -31,17 +33,64 @@ pub(super) struct ReplacedKeys {
 
 #[tessera_runtime::boxed]
 impl ReplacedKeys {
+    /// Gives a present key that is new the limits of those that it replaces. It must not work before that.
+    pub(super) async fn hand_limits_on(&self, owner: &str) -> Result<(), AdminError> {
+        let (present, known) =
+            (&self.present.access_key_id, self.buckets.adopted_keys().await.map_err(Error::from)?);
+        if known.iter().any(|(id, ..)| id == present) {
+            return Ok(());
+        }
+        for (id, token, _) in known {
+            if let Some(earlier) = self.accounts.token(token).await?.filter(|it| it.user == owner)
+                && let most = (Scope { expires: None, ..earlier.scope })
+                && most != Scope::everything()
+                && self.buckets_of(&id).await? == self.given_names()
+            {
+                let new = self.accounts.adopt_access_key(owner, present).await?;
+                self.accounts.limit_access_key_again(new, &most).await?;
+                tracing::warn!(
+                    "the legacy key {present} has the limits of {id}, which it replaces"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn given_names(&self) -> BTreeSet<String> {
+        self.given.iter().map(|it| it.name.clone()).collect()
+    }
+
+    /// The buckets that an earlier key came with. If no release has recorded those, it may be any.
+    async fn buckets_of(&self, id: &str) -> Result<BTreeSet<String>, AdminError> {
+        Ok(match self.buckets.buckets_of_key(id).await.map_err(Error::from)? {
+            Some(buckets) => buckets,
+            None => Layout::taken_over(&self.store, &self.catalog)
+                .await
+                .map_err(Error::from)?
+                .into_iter()
+                .map(|it| it.bucket)
+                .collect(),
+        })
+    }
+
     /// Returns once no earlier key is left that the server could speak for.
     pub(super) async fn end_them(self) {
         let warn =
             |error: &anyhow::Error| tracing::debug!(%error, "cannot try the earlier legacy keys");
-        while !self.look().await.inspect_err(warn).unwrap_or(false) {
+        let mut is_first = true;
+        while !self
+            .look(is_first)
+            .await
+            .inspect(|_| is_first = false)
+            .inspect_err(warn)
+            .unwrap_or(false)
+        {
             tokio::time::sleep(POLL).await;
         }
     }
 
     /// Returns whether that is so.
-    async fn look(&self) -> Result<bool> {
+    async fn look(&self, is_first: bool) -> Result<bool> {
         let Credentials { access_key_id, secret_access_key, .. } = &self.present;
         if let Some(old) = self.buckets.retired_key(access_key_id).await? {
             // The operator has gone back to it, unless only this node's settings are out of date.
@@ -51,29 +100,25 @@ impl ReplacedKeys {
                 "the legacy server takes the key {access_key_id} again, so it works here too"
             );
         }
+        let given = self.given_names();
+        let mut is_done = self.buckets.note_buckets_of_key(access_key_id, &given).await?;
         let mut earlier = Vec::new();
         for (id, token, secret) in self.buckets.adopted_keys().await? {
-            if id != self.present.access_key_id
-                && let Some(token) = self.accounts.token(token).await?.filter(|it| it.is_valid())
-            {
+            let token = self.accounts.token(token).await?;
+            let Some(token) = token.filter(|it| id != *access_key_id && it.is_valid()) else {
+                continue;
+            };
+            // The key of a bucket that has been migrated, or that lies on another server, must go on working.
+            if self.buckets_of(&id).await?.is_subset(&given) {
                 earlier.push((id, token, secret));
-            }
-        }
-        if earlier.is_empty() {
-            return Ok(true);
-        }
-        // The key of a bucket that has been migrated, or that lies on another server, must go on working.
-        let is_given = |it: &Layout| self.given.iter().any(|given| given.name == it.bucket);
-        if !Layout::taken_over(&self.store, &self.catalog).await?.iter().all(is_given) {
-            for (id, token, _) in earlier {
+            } else if is_first {
                 let name = token.id().access_key_id();
                 tracing::warn!(
                     "the legacy key {id} still works here: if you have replaced it, run `tessera key revoke {name}`"
                 );
             }
-            return Ok(true);
         }
-        let (bucket, mut is_done) = (&self.given[0].name, true);
+        let bucket = &self.given[0].name;
         for (id, token, secret) in earlier {
             let region = self.present.region.clone();
             let key = Credentials { access_key_id: id.clone(), secret_access_key: secret, region };

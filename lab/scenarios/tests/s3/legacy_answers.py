@@ -405,6 +405,13 @@ def a_key_that_may_not_delete_blocks():
     find_three_keys_kept()
 
 
+def a_policy_for_a_late_inner_folder_blocks():
+    for number in range(40):
+        legacy.put_object(Body=b"kept", **at(f"z{number:02}/inner/key"))
+    tessera("migrate", "start")
+    assert f"the key may not delete in {BUCKET}/z39/inner/" in failing("migrate", "wait")
+
+
 def a_write_with_an_opaque_etag_is_counted():
     assert put("a/opaque", noise(1, MIB))["ETag"].startswith('"kms')
     assert used_bytes() == MIB

@@ -134,6 +134,57 @@ async fn a_legacy_key_that_has_been_replaced_ends() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_legacy_key_is_replaced_beside_another_bucket_and_hands_its_limit_on() -> Result<()> {
+    let mut minio = Minio::start(&["weights", "other"]).await?;
+    let mut site = Site::in_front_of(&minio, "weights:0", Node::options()).await?;
+    site.call("steps", "write_three_keys").await?;
+    let listed = site.node.operator.json(&["key", "list"]).await?;
+    let first = listed.as_array().into_iter().flatten().find(|it| it["user"] == "legacy");
+    let first = first.and_then(|it| it["access_key_id"].as_str()).context("no key")?;
+    site.node.operator.run(&["key", "limit", first, "--read-only"]).await?;
+    let is_noted = async || {
+        let engine = SqliteEngine::open(site.node.data().join("metadata.sqlite"))?;
+        let metadata = Metadata::open(Arc::new(engine), 16).await?.0;
+        Ok(futures::StreamExt::count(metadata.scan_table::<KeysBuckets>()).await > 0)
+    };
+    lab_scenarios::eventually("its bucket is on record", is_noted).await?;
+
+    let key = ["second-key", "second-secret"];
+    minio.process.kill();
+    let launch = Minio::launch(minio.address, site.home.path(), site.home.path().join("log"))?;
+    let launch = launch.env("MINIO_ROOT_USER", key[0]).env("MINIO_ROOT_PASSWORD", key[1]);
+    let _minio = launch.arg(minio.data()).start().await?;
+    let in_front_of = |bucket, roles| {
+        let options =
+            Node::options().beside(&site.node).legacy_s3(&minio.url, bucket).args(&[roles]);
+        options
+            .env("TESSERA_LEGACY_ACCESS_KEY_ID", key[0])
+            .env("TESSERA_LEGACY_SECRET_ACCESS_KEY", key[1])
+    };
+    let _replacing = in_front_of("weights:0", "--roles=gateway").start().await?;
+    let _other = in_front_of("other:0", "--roles=gateway").start().await?;
+    let second = Site::with(in_front_of("weights:0", "--roles=gateway,worker")).await?;
+    site.endpoint = second.endpoint.clone();
+    let is_refused = async || {
+        let refusal = site.call("site_under_test", "keys").await.err();
+        Ok(refusal.is_some_and(|it| it.to_string().contains("InvalidAccessKeyId")))
+    };
+    lab_scenarios::eventually("the first key is refused", is_refused).await?;
+    let second = Site { key: key.map(String::from), ..second };
+    let refusal =
+        second.call("steps", "write_three_keys").await.err().context("the new key writes")?;
+    ensure!(refusal.to_string().contains("AccessDenied"), "{refusal}");
+    Ok(())
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct KeysBuckets(Vec<String>);
+
+impl Record for KeysBuckets {
+    const TABLE: &'static str = "s3-legacy-key-buckets";
+}
+
+#[tokio::test]
 async fn a_change_of_the_legacy_key_can_be_rolled_back() -> Result<()> {
     let (mut minio, mut site) = in_front_of_minio(0).await?;
     site.call("steps", "write_three_keys").await?;

@@ -133,6 +133,16 @@ async fn a_key_that_may_not_delete_blocks_until_its_rights_are_stated() -> Resul
 }
 
 #[tokio::test]
+async fn the_key_is_tried_in_every_top_folder_and_in_inner_ones() -> Result<()> {
+    let rule = |request: &str| match request.starts_with("DELETE /weights/z39/inner/") {
+        true => Treatment::Refused(403, "AccessDenied"),
+        false => Treatment::Passed,
+    };
+    let (_minio, site) = start(Arc::new(rule)).await?;
+    site.call("legacy_answers", "a_policy_for_a_late_inner_folder_blocks").await
+}
+
+#[tokio::test]
 async fn a_forwarded_write_whose_outcome_is_unknown_is_counted() -> Result<()> {
     let rule = |request: &str| match request.starts_with("PUT /weights/d/doubted ") {
         true => Treatment::Refused(503, "SlowDownWrite"),
