@@ -1,4 +1,4 @@
-/* Legacy tokens are tried after a repository's switch, and not before it (rights/sweep.rs, late_trials.rs, rechecks.rs).
+/* Legacy tokens are tried after a repository's switch, and not before it (rights/sweep.rs, late_trials.rs, rechecks.rs, appeals.rs).
  *
  * A switch reads no token. It marks its repository, where a token then needs the hub's yes. Sweeps try the
  * tokens there and remove the mark. They may overlap, and stall for ever. A token that gains rights is untried
@@ -12,9 +12,12 @@
  * lower it once after the sweep. A gateway asks again when its last yes is a lifetime old, and so does `verify`.
  * A refusal then is either a limit of the token's, or a single loss after which it is tried again (single_losses.rs).
  *
+ * Where the record allows less than is asked for, the hub is asked until `verify` has passed. Its copy may be public, while
+ * the owner has hidden ours. A token that gets in so is noted first, and `verify` lets the hub go only once it has named that.
+ *
  * Checked: no request gets more than the hub allowed it a lifetime ago. Once `verify` has let the hub go, none is refused
  * for the mark. A duplicate counts as made in Tessera, so the hub is never asked about it. Nobody reads it whom the
- * hub denied its source from the first. */
+ * hub denied its source from the first. No token that has won an appeal loses that right unnamed. */
 #define READ 1
 #define WRITE 2
 
@@ -23,6 +26,7 @@ byte at_first, lately;           /* the same before it was lowered, and a lifeti
 byte left = WRITE;               /* what an examination after that has left the token */
 bool has_stranger, has_lost, is_switched, is_marked, hub_is_off, has_copy;
 bool is_six, is_entered, is_whole;   /* the format level, and the swept list */
+bool is_open_there, has_appealed, is_noted;
 bool is_listed;                  /* under its owner */
 /* The token's record. `known` is the most that it has where it is untried under the owner, and `named` in this
  * repository. An examination that finds a limit has the same effect here as `named`. */
@@ -173,6 +177,7 @@ proctype verify() {
     is_switched && !is_marked
 #endif
     -> if :: allowed < at_first -> left = allowed; READ_RECORD :: else fi;
+       assert(!has_appealed || is_noted);
        hub_is_off = true }
 }
 
@@ -210,14 +215,40 @@ proctype gateway() {
   od
 }
 
+proctype appeal() {
+  byte access;
+  end: atomic {
+#ifdef BUG_APPEAL_OUTLASTS_THE_HUB
+    is_switched && cached < WRITE ->
+#else
+    is_switched && cached < WRITE && !hub_is_off ->
+#endif
+    if :: cached == 0 -> access = READ :: access = WRITE fi;
+    if
+#ifdef BUG_PUBLIC_COPY_VOUCHES
+    :: allowed >= access || access == READ && is_open_there ->
+#else
+    :: allowed >= (is_open_there -> WRITE : access) ->
+#endif
+#ifndef BUG_APPEAL_IS_NOT_NOTED
+       is_noted = true;
+#endif
+       has_appealed = true;
+       assert(access <= lately && !hub_is_off)
+    :: else
+    fi;
+    access = 0 }
+}
+
 init {
   atomic {
     select(allowed : 0 .. 2);
     at_first = allowed; lately = allowed;
     run worker(); run sweep(); run gain(WRITE); run verify(); run gateway();
-    /* The three stories together have too many states. */
+    /* The four stories together have too many states. */
     if :: is_six = true; is_whole = true; run sweep(); run gain(READ); run operator()
        :: is_six = true; is_whole = true; run gain(READ); run operator(); run hub(); run retrial()
+       :: is_six = true; is_whole = true; select(is_open_there : 0 .. 1); run sweep(); run hub(); run appeal()
        :: run upgrade(); run stranger(); run sweep(); run hub()
     fi }
 }

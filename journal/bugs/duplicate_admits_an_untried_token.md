@@ -20,3 +20,5 @@
 
 **Cost.** While a sweep is blocked, such a duplicate gets a 503 after two minutes. Before 0.4 the switch itself was blocked, and the duplicate got a 409.
 A token that is first seen once the source is beyond recall cannot be tried there, and has the rights that it has in anything else that was made here.
+
+**Since then.** The hub still has a source that was deleted or given away here, so a later token is tried on that, and its refusal stands for the copies. The test is `a_token_that_comes_once_its_refusal_is_gone_stays_out_of_the_copy`. Only a source that the hub has lost too cannot be tried.

@@ -1,13 +1,13 @@
-# A hub's limit on strangers stalls a token's public reads (open)
-
-**How it showed.** The hub gave a 429 to requests without a token. With a new or due token, huggingface_hub failed after 119 s.
+# A hub's limit on strangers stalled a token's public reads
 
 **Found by.** An attack on a recent fix.
 
-**Cause.** A public read is first tried without the token, and that try is repeated for 20 s.
+**How it showed.** The hub gave a 429 to requests without a token. With a new or due token, huggingface_hub failed after 119 s.
 
-**Fix.** None is in place. Left to try: do not repeat a try that has a token to fall back on.
+**Cause.** A public read is first tried without the token, and that try was repeated for 20 s.
 
-**Test.** The script of this name, in `lab/scenarios/known-issues/`.
+**Fix.** A try that has a token to fall back on is not repeated after a 429.
 
-**Cost.** None.
+**Test.** `a_limit_on_strangers_holds_up_no_public_read_with_a_new_token`.
+
+**What remains.** Requests that have no token all share the gateway's address, and so its limit.

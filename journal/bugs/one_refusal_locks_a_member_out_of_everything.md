@@ -12,7 +12,6 @@ It gets that back if the hub relents. A refusal under the user's own name, or in
 A test of this fix found two routes that it had left. "Half" counted only the repositories that had switched, so up to 32 others are now tried before that verdict.
 And a later change of the member's role made the same refusal look like a limit again, since no sample gave what he had had.
 
-Nothing tells such a member from a token that the hub narrows in silence to most of an organisation and all of its user's own. That token now keeps what was made in Tessera.
-A restore from before the loss takes the token to be limited, as it did.
+[A stand-in](../the-hubs-answer-decides.md) has since replaced "half" and "has passed", and [a restore](restore_turns_one_lost_repository_into_all.md) keeps the loss single.
 
 **Test.** `single_losses.rs`, and the retrial in `models/lazy_rights.pml`.

@@ -12,3 +12,5 @@
 **Test.** `a_member_is_removed_only_once_the_hub_agrees_and_returns_only_by_the_hub`, `a_role_that_no_token_shows_is_lowered_only_on_the_operators_word` and `a_limit_that_the_hub_lacks_keeps_new_members_out_until_it_is_settled`.
 
 **Cost.** The operator has to act on the hub.
+
+**Since then.** While a limit is unsettled, such a newcomer is refused in the organisation's unswitched repositories too, and its token is not passed on there. An honest one needs `org add`, as after the switch. The test is `an_unsettled_limit_keeps_new_members_out_of_what_has_not_switched`.

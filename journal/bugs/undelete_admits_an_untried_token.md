@@ -17,3 +17,5 @@ One that is deleted on the hub too counts among a later token's 256 untried repo
 
 **What 0.2 deleted.** Its trials are not repeated, and the hub may be off. A deletion's mark now says that tokens go on being tried. Without that word, if a token of the owner's was first seen after the deletion, the repository comes back with an empty list of grants.
 That goes by two nodes' clocks, and misses a token whose trials were under way at the deletion. The marks of 0.3 look like those of 0.2, and are doubted too. The test is `an_undelete_of_what_an_earlier_release_deleted_lets_in_only_granted_tokens`.
+
+**Since then.** No clock can show that a token's trials had ended, so all of the owner's legacy tokens are doubted there. That test now demands it of the earlier token too.

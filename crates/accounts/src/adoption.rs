@@ -292,17 +292,6 @@ impl Accounts {
         self.change_adoption(id, |adoption| adoption.disowned = true).await
     }
 
-    /// Records that a token's refusals in these repositories are a limit of the token's own, and no single losses.
-    pub async fn note_limit(&self, id: TokenId, refused_in: &BTreeSet<String>) -> Result<()> {
-        self.change_adoption(id, |adoption| {
-            if adoption.extent == RightsAccuracy::Whole {
-                (adoption.extent, adoption.refused_in) =
-                    (RightsAccuracy::Unknown, refused_in.clone());
-            }
-        })
-        .await
-    }
-
     pub(crate) async fn leave_adopted(&self, organisation: &str, user: &str) -> Result<()> {
         let leave = |adoption: &mut Adoption| {
             adoption.left.extend(adoption.role_in(organisation).map(|_| organisation.to_owned()));

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tessera_runtime::Timestamp;
 
-use crate::{Access, Accounts, ReportedRights, Result, RightsAccuracy, Token, TokenId};
+use crate::{
+    Access, Accounts, ReportedRights, Result, RightsAccuracy, Token, TokenId, UnverifiedScope,
+};
 
 /// The legacy hub's answer to one check of a token.
 #[derive(Clone)]
@@ -25,9 +27,9 @@ pub struct LegacyRights {
     access: Access,
     roles: BTreeMap<String, Option<Access>>,
     is_limited: bool,
-    /// It differs after each loss of single repositories. A record from before one is taken to be limited.
+    /// Where it is untried, if the hub has taken single repositories from it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    last_loss: Option<u32>,
+    losses: Option<UnverifiedScope>,
 }
 
 impl Token {
@@ -39,8 +41,8 @@ impl Token {
         Some(LegacyRights {
             access: self.scope.access,
             roles,
-            is_limited: self.has_unknown_limits() || adoption.has_single_losses,
-            last_loss: adoption.has_single_losses.then(|| self.gains()),
+            is_limited: self.has_unknown_limits(),
+            losses: adoption.has_single_losses.then(|| adoption.untried.clone()),
         })
     }
 }
@@ -67,7 +69,14 @@ impl Accounts {
                             ..ReportedRights::default()
                         }
                     });
-                TokenCheck { vouched, record_checked_at }.narrow(token)
+                let mut token = TokenCheck { vouched, record_checked_at }.narrow(token);
+                if let Some((adoption, losses)) =
+                    token.adoption.as_mut().zip(left.and_then(|it| it.losses.as_ref()))
+                {
+                    adoption.has_single_losses = true;
+                    adoption.untried.include(losses);
+                }
+                token
             }
             _ => token,
         };

@@ -53,6 +53,17 @@ impl UnverifiedScope {
         let limits = [self.owners.get(owner), repository.and_then(|it| self.repositories.get(it))];
         limits.into_iter().flatten().copied().min().unwrap_or(Some(Access::Write))
     }
+
+    /// Makes the token untried wherever it is in `other` too.
+    pub(crate) fn include(&mut self, other: &Self) {
+        for (ours, theirs) in
+            [(&mut self.owners, &other.owners), (&mut self.repositories, &other.repositories)]
+        {
+            for (name, most) in theirs {
+                ours.entry(name.clone()).and_modify(|it| *it = (*it).min(*most)).or_insert(*most);
+            }
+        }
+    }
 }
 
 impl Token {

@@ -314,7 +314,7 @@ impl Hub {
     }
 
     /// Like [`Self::admit`], where Tessera has authority. A legacy token must have been tried there.
-    async fn admit_here(
+    pub(crate) async fn admit_here(
         &self,
         caller: &Caller,
         name: &RepositoryName,
@@ -324,11 +324,24 @@ impl Hub {
         // Since a new token was let in, the name may have passed to a repository that the hub cannot speak for.
         let is_beyond_the_hub =
             found.as_ref().is_some_and(|it| !it.deleted && !follows_the_hub(it));
-        let caller = &match caller.is_provisional() && is_beyond_the_hub {
+        let mut caller = match caller.is_provisional() && is_beyond_the_hub {
             true => Box::pin(self.authenticate_for(caller.secret(), None)).await?,
             false => caller.clone(),
         };
-        let repository = admit_by_our_rules(caller, name, found, access)?;
+        let refused =
+            found.clone().filter(|_| caller.token().is_some_and(|it| it.adoption.is_some()));
+        let repository = match (admit_by_our_rules(&caller, name, found, access), refused) {
+            (Err(refusal), Some(found)) if refusal.is_refusal() && !found.deleted => {
+                let is_made_here = access == Access::Write && !found.is_from_the_hub();
+                match is_made_here {
+                    true => caller = self.reconsidered(&caller, name).await?.ok_or(refusal)?,
+                    false => return self.appeal(&caller, (found, access), refusal).await,
+                }
+                admit_by_our_rules(&caller, name, Some(found), access)?
+            }
+            (admitted, _) => admitted?,
+        };
+        let caller = &caller;
         let (caller, repository) = match self.recheck(caller, &repository, access).await? {
             Some(now) => (now.clone(), admit_by_our_rules(&now, name, Some(repository), access)?),
             None => (caller.clone(), repository),

@@ -133,7 +133,7 @@ impl Hub {
             self.confirm_token(caller, &source).await?;
             self.admit(caller, from, Some(source.clone()), Access::Read).await?;
         }
-        let caller = self.after_trials(self.as_of_now(caller).await?).await?;
+        let caller = self.as_creator(caller, to).await?;
         admit_writer(&caller, to)?;
         for access in [Access::Write, Access::Read] {
             if may(&caller, access, &source) && self.passes_trial(&caller, &source, access).await? {

@@ -34,6 +34,10 @@ pub enum Error {
     #[error("the repository was renamed during this upload: upload the file again")]
     Renamed,
     #[error(
+        "this name leads to the private repository {0}: to use it for a public one, create that as private and then publish it"
+    )]
+    OldNameOfPrivate(RepositoryName),
+    #[error(
         "this URL was for a public repository, which has been made private: ask for the file again, with a token"
     )]
     NoLongerPublic,
@@ -118,7 +122,7 @@ pub enum Error {
     #[error("parentCommit must be 5 to 40 hex digits of a commit's id")]
     InvalidParent,
     #[error(
-        "`rebase` needs a whole id in `parentCommit` and allows no deletions, and `keptFile` needs `rebase`"
+        "`rebase` needs a whole id in `parentCommit` and allows no `deletedFolder`, and `keptFile` needs `rebase`"
     )]
     InvalidRebase,
     #[error("this hub does not support `{0}`: leave it out")]
@@ -214,7 +218,7 @@ impl Error {
                 ErrorKind::OutcomeUnknown
             }
             Self::Unlogged(_) => ErrorKind::OutcomeUnknown,
-            Self::MadeAlready(_) => ErrorKind::Conflict,
+            Self::MadeAlready(_) | Self::OldNameOfPrivate(_) => ErrorKind::Conflict,
             Self::TokenUnrecorded => ErrorKind::Full,
             Self::StillCopying(_) | Self::NarrowingUnlogged(_) => ErrorKind::Retry,
             Self::InvalidRebase | Self::UnsupportedOption(_) => ErrorKind::Invalid,

@@ -24,7 +24,10 @@ impl LegacyRightsLog<'_> {
         // Its end follows its last check.
         let as_of = adoption.checked_at.0 + u64::from(adoption.disowned);
         let text = serde_json::to_string(&token.legacy_rights()).expect("rights serialize");
-        let name = format!("legacy-{}-{as_of:020}", token.id());
+        // The trials that follow a check name its single losses, and their entry sorts after that check's.
+        let open = token.untried().filter(|_| token.has_single_losses()).map(|it| it.owners.len());
+        let progress = open.map_or(String::new(), |open| format!("-{:020}", usize::MAX - open));
+        let name = format!("legacy-{}-{as_of:020}{progress}", token.id());
         self.log().add(&name, &text).await.map_err(Error::NarrowingUnlogged)
     }
 
@@ -34,7 +37,7 @@ impl LegacyRightsLog<'_> {
         for part in &parts {
             for name in part.list().await.map_err(StoreError::from)? {
                 if let Some((token, as_of)) = parse_name(&name)
-                    && latest.get(&token).is_none_or(|it| it.0 < as_of)
+                    && latest.get(&token).is_none_or(|it| (it.0, &it.1) < (as_of, &name))
                 {
                     latest.insert(token, (as_of, name));
                 }
@@ -53,7 +56,7 @@ impl LegacyRightsLog<'_> {
 
 fn parse_name(name: &str) -> Option<(TokenId, Timestamp)> {
     let (token, as_of) = name.strip_prefix("legacy-")?.split_once('-')?;
-    Some((token.parse().ok()?, Timestamp(as_of.parse().ok()?)))
+    Some((token.parse().ok()?, Timestamp(as_of.split('-').next()?.parse().ok()?)))
 }
 
 /// An entry that is damaged in every cell leaves no right.

@@ -11,6 +11,7 @@
 
 mod access;
 mod aliases;
+mod appeal;
 mod browse;
 mod chunks;
 mod commit;

@@ -80,6 +80,11 @@ impl Hub {
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<Page<Summary>> {
+        // A listing that is held for a token's trials must take them over if their node has died.
+        let caller = &match caller.token().is_some_and(|it| it.untried().is_some()) {
+            true => self.after_trials(self.as_of_now(caller).await?).await?,
+            false => caller.clone(),
+        };
         let parse = |cursor: &str| {
             let (rank, name) = cursor.split_once(':')?;
             Some((rank.parse().ok()?, name.to_owned()))

@@ -92,7 +92,7 @@ impl Hub {
         if to.owner() != from.owner() {
             self.until_swept(&source).await?;
         }
-        admit_writer(&self.after_trials(self.as_of_now(caller).await?).await?, to)?;
+        admit_writer(&self.as_creator(caller, to).await?, to)?;
         Ok(source)
     }
 

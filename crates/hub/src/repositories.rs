@@ -54,7 +54,7 @@ impl Hub {
         name: &RepositoryName,
         creation: &Creation,
     ) -> Result<Repository> {
-        let caller = &self.as_of_now(caller).await?;
+        let caller = &self.as_creator(caller, name).await?;
         // Any other token's creation is sent with the operator's, whose rights an option could use.
         if caller.token().is_none_or(|it| it.adoption.is_none()) {
             require_plain(creation)?;
@@ -91,6 +91,13 @@ impl Hub {
             Some(private) => private,
             None => self.may_default_to_private(caller, name.owner()).await?,
         };
+        // `hf upload` creates its repository first, and would publish what was meant for the one that had this name.
+        if !private
+            && let Some(new) = self.new_name(caller, name).await?
+            && hold(|| self.catalog.lookup(&new)).await?.is_some_and(|it| it.private)
+        {
+            return Err(Error::OldNameOfPrivate(new));
+        }
         let create = hold(|| self.catalog.create(name, id, private, caller.name()));
         let made = self.store.with_room_for_history(id, Growth::Addition, Box::pin(create)).await?;
         // If this fails, the repository hides the old name, and its deletion ends it.

@@ -3,6 +3,7 @@
 //! [`LegacyHub`] lists everything that migration may rely on, and [`HttpHub`] speaks it. A
 //! simulation supplies another. Nothing here knows about authority or the chunk store.
 
+mod allowance;
 mod changes;
 mod files;
 mod http;
@@ -29,6 +30,7 @@ pub use tessera_hub::upstream::{Absent, Error, Refusal};
 
 /// The result of a call to the legacy hub.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
+pub use allowance::heeding_limits;
 pub use changes::confirm_changes;
 pub use files::{
     Files, LARGE_TREE_FILES, Listing, ListingCrossCheck, confirm_files, list_files, second_opinion,
@@ -44,7 +46,7 @@ pub use model::{
     OtherRefs, Page, Probe, Repository, Resolved, Role, StoredObject, Write,
 };
 pub use pacing::Pacing;
-pub use trial::{Flaw, Objection, is_scratch, objection_to};
+pub use trial::{Flaw, Objection, is_scratch, objection_to, objection_to_user};
 pub use window::{Turn, Window};
 
 /// The bytes of a file, on their way in or out.
@@ -89,6 +91,18 @@ pub trait LegacyHub: Send + Sync + 'static {
     async fn probe(&self, token: &str, owner: &str, also: Option<&RepositoryName>)
     -> Result<Probe>;
 
+    /// What the hub lets a token do in a new private repository of this owner's, which is made for that and which no
+    /// other call shows. If it `may_stay`, that is left where it shows a right to write, and later probes try it too.
+    async fn role_in_stand_in(
+        &self,
+        _token: &str,
+        _owner: &str,
+        _may_stay: bool,
+    ) -> Result<Option<Role>> {
+        Ok(None)
+    }
+    /// Waits until this token's user can spare a request, if the hub has ever refused it for asking too much.
+    async fn until_spared(&self, _token: &str) {}
     /// Whether the operator's token is forbidden to write here, as a true one never is.
     async fn refuses_operator(&self, repository: &RepositoryName) -> Result<bool>;
 

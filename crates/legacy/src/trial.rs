@@ -58,6 +58,25 @@ pub async fn objection_to(
     branch: &str,
     parent: CommitId,
 ) -> Result<Objection> {
+    objection_in_name_of(hub, &Credential::Operator, name, branch, parent).await
+}
+
+/// Sends one in a user's name. Anything but [`Objection::Other`] shows that the hub had let that user write.
+pub async fn objection_to_user(
+    hub: &dyn LegacyHub,
+    user: &Credential,
+    name: &RepositoryName,
+) -> Result<Objection> {
+    objection_in_name_of(hub, user, name, "main", CommitId::random()).await
+}
+
+async fn objection_in_name_of(
+    hub: &dyn LegacyHub,
+    credential: &Credential,
+    name: &RepositoryName,
+    branch: &str,
+    parent: CommitId,
+) -> Result<Objection> {
     let sha256 = Sha256(random());
     let impossible = Write::Commit(NewCommit {
         branch: branch.to_owned(),
@@ -69,10 +88,12 @@ pub async fn objection_to(
             Change::Large { path: format!("{sha256}.bin"), sha256, size: Some(1) },
         ],
     });
-    match hub.write(&Credential::Operator, name, &impossible).await {
+    match hub.write(credential, name, &impossible).await {
         Err(Error::Refused(refusal)) => match (refusal.status, refusal.absent) {
             (_, Some(Absent::Repository)) => Err(Error::Refused(refusal)),
             (_, Some(Absent::Revision)) => Ok(Objection::Branch),
+            // A 404 that names nothing may be how the hub keeps a user out.
+            (404, None) if *credential != Credential::Operator => Ok(Objection::Other),
             (412, _) => Ok(Objection::Parent),
             (400 | 404 | 422, _) => Ok(Objection::Files),
             _ => Ok(Objection::Other),
@@ -86,7 +107,8 @@ pub(crate) fn new_scratch() -> String {
     new_checked(SCRATCH_PREFIX)
 }
 
-/// Whether this is a repository that Tessera has made only to [try the hub](LegacyHub::try_out).
+/// Whether this is a repository that Tessera has made only to [try the hub](LegacyHub::try_out), or
+/// [a token](LegacyHub::role_in_stand_in).
 pub fn is_scratch(name: &RepositoryName) -> bool {
     is_checked(SCRATCH_PREFIX, name.name())
 }

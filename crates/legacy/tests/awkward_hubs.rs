@@ -377,3 +377,37 @@ async fn a_resolve_that_is_sent_twice_takes_whichever_answer_comes() {
         assert!(resolved.unwrap().content.is_none());
     }
 }
+
+#[tokio::test]
+async fn a_tokens_end_is_read_in_every_usual_form() {
+    // Each token is the JSON of its own end.
+    let (hub, _) = hub(|_, request, _| {
+        let token =
+            request.headers()["authorization"].to_str().unwrap().trim_start_matches("Bearer ");
+        let end: serde_json::Value = serde_json::from_str(token).unwrap();
+        axum::Json(json!({ "name": "ada", "auth": { "expiresAt": end } })).into_response()
+    })
+    .await;
+    let read = async |end: &str| {
+        let identity = hub.whoami(end).await.unwrap().unwrap();
+        (identity.expires, identity.is_limited)
+    };
+    let date = tessera_runtime::Timestamp(0) + Duration::from_secs(4_102_444_800);
+    for end in [
+        "4102444800",
+        "4102444800000",
+        "4102444800.0",
+        r#""4102444800""#,
+        r#""2100-01-01T00:00:00.000Z""#,
+        r#""2100-01-01T02:00:00+02:00""#,
+        r#""2100-01-01T00:00:00""#,
+    ] {
+        assert_eq!(read(end).await, (Some(date), false), "{end}");
+    }
+    for never in
+        ["null", "0", "-1", r#""""#, r#""0001-01-01T00:00:00Z""#, r#""1970-01-01T00:00:00Z""#]
+    {
+        assert_eq!(read(never).await, (None, false), "{never}");
+    }
+    assert_eq!(read(r#""soon""#).await, (None, true));
+}

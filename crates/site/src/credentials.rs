@@ -9,6 +9,7 @@ use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, COOKIE};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use tessera_accounts::Origin;
 use tessera_gateway::shown_token;
 use tessera_hub::{Access, Error as HubError, Repository, RepositoryName, hold};
 use tessera_hub_takeover::is_made_here;
@@ -64,8 +65,9 @@ impl Visit {
             || access == Access::Write
                 && (hold(|| self.site.hub.accounts().reads_only_in(token.id())).await?.iter())
                     .any(|organisation| self.may_mean(&places, organisation))
-            || self.is_unlisted
-                && caller.has_lowered_role()
+            || (self.is_unlisted && caller.has_lowered_role()
+                // A new member may be one with such a limit, under another name.
+                || of.iter().any(|it| token.is_namesake_of(it.name.owner()) && caller.relies_on_legacy_hub(access, &it.name.to_string(), Origin::Legacy)))
                 && self.meets_unsettled_limit(of).await?;
         self.is_ruled_out.store(is_ruled_out, Relaxed);
         Ok(token.adoption.is_some() && !is_ruled_out)

@@ -129,7 +129,10 @@ async fn create(
     }
     if is_the_hubs || new.same_accounts {
         admin.accounts.create_shared(&new.user, Account::shared_user()).await?;
-    } else if new.new_user {
+    } else if new.new_user
+        || admin.migration.is_some() && !is_in_use_here(&admin, &new.user).await?
+    {
+        // Otherwise it would act for whoever registers this name on the legacy hub.
         admin.accounts.create_local_user(&new.user).await?;
     }
     let shared_with_legacy = match admin.migration {

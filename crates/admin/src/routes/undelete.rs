@@ -188,17 +188,15 @@ async fn keep_out_untried(admin: &Admin, name: &RepositoryName) -> Result<Vec<St
     if deleted.is_tried || deleted.tombstone.authority.legacy_id().is_none() {
         return Ok(Vec::new());
     }
-    let is_later = |it: &&Token| {
-        it.adoption.is_some()
-            && it.is_valid()
-            && it.access_under(name.owner()).is_some()
-            && it.first_seen_under(name.owner()) >= deleted.at
+    // Any one's trials may have been under way at the deletion, however long before that it was first seen.
+    let is_doubted = |it: &&Token| {
+        it.adoption.is_some() && it.is_valid() && it.access_under(name.owner()).is_some()
     };
     let tokens = admin.accounts.tokens().await?;
-    let later = tokens.iter().filter(is_later);
-    let later = Vec::from_iter(later.map(|it| format!("{} of {}", it.id(), it.user)));
-    if !later.is_empty() && deleted.tombstone.grants.is_none() {
+    let doubted = tokens.iter().filter(is_doubted);
+    let doubted = Vec::from_iter(doubted.map(|it| format!("{} of {}", it.id(), it.user)));
+    if !doubted.is_empty() && deleted.tombstone.grants.is_none() {
         admin.catalog.set_grants(&deleted.tombstone, Grants::default()).await?;
     }
-    Ok(later)
+    Ok(doubted)
 }

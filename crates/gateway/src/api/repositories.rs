@@ -134,7 +134,10 @@ pub(super) async fn duplicate(
 /// that the repository exists, and after a duplicate they may then delete the original.
 fn is_in_the_way(error: &HubError) -> bool {
     error.kind() == ErrorKind::Conflict
-        && !matches!(error, HubError::Catalog(CatalogError::RepositoryExists(_)))
+        && !matches!(
+            error,
+            HubError::Catalog(CatalogError::RepositoryExists(_)) | HubError::OldNameOfPrivate(_)
+        )
 }
 
 fn created(

@@ -75,12 +75,16 @@ impl Omissions {
     ) -> Result<bool> {
         if !self.was_refused && self.asked < Self::SAMPLES {
             self.asked += 1;
-            self.was_refused = match hub.open(caller, name, Access::Read).await {
-                Err(refusal) if refusal.is_refusal() => true,
-                opened => opened.map(|_| false)?,
-            };
+            self.was_refused = !is_open_to(hub, caller, name).await?;
         }
         Ok(!self.was_refused)
+    }
+}
+
+async fn is_open_to(hub: &Hub, caller: &Caller, name: &RepositoryName) -> Result<bool> {
+    match hub.open(caller, name, Access::Read).await {
+        Err(refusal) if refusal.is_refusal() => Ok(false),
+        opened => opened.map(|_| true),
     }
 }
 
@@ -219,10 +223,13 @@ impl Forwarding {
             }
             let mut is_shown = !summary.private
                 || hub.may_list(caller, &summary.name, origin, switched.as_ref()).await?;
-            // Until its switch, the hub decides what its own tokens see.
+            // While it is on, the hub decides what its own tokens see.
+            let is_for_the_hub = match &switched {
+                Some(ours) => ours.private && hub.may_appeal(caller, ours),
+                None => caller.relies_on_legacy_hub(Access::Read, &last.to_string(), origin),
+            };
             if is_private_there
-                && switched.is_none()
-                && caller.relies_on_legacy_hub(Access::Read, &last.to_string(), origin)
+                && is_for_the_hub
                 && let Some(secret) = caller.secret()
             {
                 if own_list.is_none() {
@@ -231,8 +238,13 @@ impl Forwarding {
                         rights.listed_to(secret, list.filter, &page.repositories, is_first);
                     own_list = Some(listed.await?);
                 }
-                is_shown = own_list.as_ref().is_some_and(|it| it.contains(&summary.incarnation))
-                    || is_shown && omissions.may_be_read(hub, caller, &last).await?;
+                let is_listed =
+                    own_list.as_ref().is_some_and(|it| it.contains(&summary.incarnation));
+                is_shown = match (is_listed, is_shown) {
+                    (true, false) if switched.is_some() => is_open_to(hub, caller, &last).await?,
+                    (false, true) => omissions.may_be_read(hub, caller, &last).await?,
+                    _ => is_listed,
+                };
             }
             if is_shown {
                 items.push(summary);

@@ -58,7 +58,7 @@ use tessera_catalog::{
     BlobId, Catalog, CommitId, Error as CatalogError, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
-use tessera_legacy::{Absent, Credential, Error as LegacyError, LegacyHub};
+use tessera_legacy::{Absent, Credential, Error as LegacyError, LegacyHub, heeding_limits};
 use tessera_metadata::Version;
 use tessera_migration::needs_quiet;
 use tessera_runtime::{Budget, ErrorKind, Loader};
@@ -205,13 +205,15 @@ impl Forwarding {
         };
         let origin = if own.is_some() { Origin::Both } else { Origin::Legacy };
         let is_insider = caller.may(Access::Read, &name.to_string(), origin);
-        let credential = match caller.relies_on_legacy_hub(Access::Read, &name.to_string(), origin)
-        {
-            true => caller.secret().map_or(Credential::Anonymous, |it| Credential::User(it.into())),
-            false if is_insider => Credential::Operator,
-            false => Credential::Anonymous,
-        };
-        let ask = |repository: Repository| {
+        let mut credential =
+            match caller.relies_on_legacy_hub(Access::Read, &name.to_string(), origin) {
+                true => {
+                    caller.secret().map_or(Credential::Anonymous, |it| Credential::User(it.into()))
+                }
+                false if is_insider => Credential::Operator,
+                false => Credential::Anonymous,
+            };
+        let ask = |repository: Repository, credential: &Credential| {
             let private = repository.private.then(|| repository.clone());
             let is_another = own.as_ref().is_some_and(|own| own.id != repository.id);
             let credential = if is_another { Credential::Anonymous } else { credential.clone() };
@@ -226,12 +228,13 @@ impl Forwarding {
             })
             .map(|answer| ((private, shown), answer))
         };
+        let has_token = matches!(credential, Credential::User(_));
         let complete = |(asked, answer)| complete(answer).map(|answer| (asked, answer));
         let shown = |((_, shown), answer): &((_, Arc<Mutex<Vec<_>>>), Result<T>),
                      ours: &Repository| {
             // The hub may have let an outsider in only by a setting that the switch drops. But it lets
             // guests into a private repository, and strangers into a gated one, whatever it is sent.
-            let is_guest = || !ours.private || matches!(credential, Credential::User(_));
+            let is_guest = || !ours.private || has_token;
             let is_shut = !is_insider && (ours.private || ours.gated);
             match answer {
                 Err(refusal) if is_shut && is_shut_out(refusal) => vec![Shown::Nothing],
@@ -241,10 +244,29 @@ impl Forwarding {
                 Ok(_) | Err(_) => Vec::new(),
             }
         };
-        let answer =
-            hold(|| self.migration.rule.read(name, seen.clone(), ask, complete, shown)).await;
+        let (rights, asked_at) = (&self.migration.rights, Instant::now());
+        let answer = loop {
+            // If the hub limits these credentials, a token that has yet to be looked at, or the operator's, may do.
+            let may_borrow = matches!(credential, Credential::User(_))
+                && is_insider
+                && seen
+                    .as_ref()
+                    .is_some_and(|it| rights.was_let_in_lately(caller, it, Access::Read));
+            let may_wait = !(may_borrow || caller.is_anonymous() && caller.spare_token().is_some());
+            let ask = |repository| ask(repository, &credential);
+            let read = hold(|| self.migration.rule.read(name, seen.clone(), ask, complete, shown));
+            match heeding_limits(!may_wait, read).await {
+                Ok(Some((_, Err(Error::Legacy(error))))) if may_borrow && error.is_rate_limit() => {
+                }
+                answer => break answer,
+            }
+            credential = Credential::Operator;
+        };
         let answer = hub.conceal_lack_of_room(caller, name, answer).await?;
         let Some(((private, _), answer)) = answer else { return Ok(None) };
+        if let (Some(private), Ok(_), Credential::User(_)) = (&private, &answer, &credential) {
+            rights.note_let_in((caller.token_id(), private.id, Access::Read), asked_at);
+        }
         // Some errors arise before the hub has checked anybody's rights, such as that for a revision
         // which no URL can hold. They would show that the name exists. And a guest must be noted.
         let must_check = match (&answer, &credential) {

@@ -72,6 +72,19 @@ impl Rights for Forwarding {
         Ok(self.migration.rights.recheck_right(caller, repository, access).await?)
     }
 
+    async fn appeal(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<bool> {
+        Ok(self.migration.rights.appeal(caller, repository, access).await?)
+    }
+
+    async fn reconsider(&self, caller: &Caller, owner: &str) -> Result<bool> {
+        Ok(self.migration.rights.reconsider(caller, owner).await?)
+    }
+
     async fn permit(
         &self,
         caller: &Caller,

@@ -65,7 +65,10 @@ impl TokenRights {
         }
         found.retain(|it| is_all || named.contains(&it.name));
         found.extend(unswitched.into_iter().filter(|it| named.contains(&it.name)));
-        let found = stream::iter(found).map(|it| self.as_due(it));
+        let found = stream::iter(found).map(|it| {
+            let may_have_copies = is_missed(&it) && !named.contains(&it.name);
+            self.as_due(it, may_have_copies)
+        });
         let found: Vec<_> = found.buffered(READS_AT_ONCE).boxed().try_collect().await?;
         let (mut due, others): (Vec<_>, Vec<_>) = found.into_iter().partition(|it| it.needs_trial);
         // A renamed repository is tried under its old name, whatever has that name here.
@@ -90,12 +93,15 @@ impl TokenRights {
         Ok(Due { needs_trial, speaks_for_others: !is_deleted, is_deleted, unread: None, ..due })
     }
 
-    async fn as_due(&self, repository: Repository) -> Result<Due> {
+    /// One that is gone for good is tried too if it `may_have_copies`, as if the swept list had named it.
+    async fn as_due(&self, repository: Repository, may_have_copies: bool) -> Result<Due> {
         let is_deleted = repository.deleted;
-        let needs_trial = has_hub_id(&repository)
+        let is_kept = has_hub_id(&repository)
             && (!is_deleted || self.catalog.may_come_back(repository.id).await?);
-        let speaks_for_others = !is_deleted && is_missed(&repository);
-        Ok(Due { name: repository.name, needs_trial, speaks_for_others, is_deleted, unread: None })
+        let unread = (!is_kept && may_have_copies).then_some(repository.id);
+        let (needs_trial, speaks_for_others) =
+            (is_kept || may_have_copies, !is_deleted && is_missed(&repository));
+        Ok(Due { name: repository.name, needs_trial, speaks_for_others, is_deleted, unread })
     }
 
     /// Whether our copy of this name is set aside, or has been given its name again since.

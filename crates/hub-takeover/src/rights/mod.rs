@@ -7,15 +7,17 @@
 //! | Question | Files |
 //! |---|---|
 //! | Whose is a token? | `tokens`, `new_tokens`, `read_budget`, `stored_tokens`, `name_conflicts`, `landmarks`, `earlier_tokens` |
-//! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations`, `rechecks`, `own_lists` |
-//! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `due_trials`, `long_rounds`, `swept_lists`, `unsupported_scopes` |
-//! | Has it ended? | `revocations`, `revalidation`, `single_losses`, `suspect_refusals`, `outage` |
+//! | May this request go on now? | `permission_checks`, `first_uses`, `confirmations`, `rechecks`, `appeals`, `own_lists` |
+//! | What may it do after the switch? | `trials`, `sweep`, `late_trials`, `due_trials`, `long_rounds`, `swept_lists`, `stand_ins`, `unsupported_scopes` |
+//! | Has it ended? | `revocations`, `revalidation`, `single_losses`, `suspect_refusals`, `outage`, `hidden_there` |
 //! | May the operator lower its user's role? | `roles` |
 
+mod appeals;
 pub(crate) mod confirmations;
 mod due_trials;
 mod earlier_tokens;
 pub(crate) mod first_uses;
+mod hidden_there;
 mod landmarks;
 mod late_trials;
 mod long_rounds;
@@ -30,6 +32,7 @@ mod revalidation;
 pub(crate) mod revocations;
 pub(crate) mod roles;
 mod single_losses;
+mod stand_ins;
 pub(crate) mod stored_tokens;
 pub(crate) mod suspect_refusals;
 mod sweep;
@@ -50,6 +53,7 @@ use tessera_migration::{Orders, Waivers};
 use tokio::time::Instant;
 
 use crate::Settings;
+use crate::attachment::fitness::Fitness;
 use crate::attachment::turned_off::Availability;
 use crate::authority::forwarding_rule::ForwardingRule;
 use crate::names::NameRecords;
@@ -65,6 +69,7 @@ use crate::rights::permission_checks::PermissionChecks;
 use crate::rights::read_budget::ReadBudget;
 use crate::rights::rechecks::Rechecks;
 use crate::rights::revocations::Questions;
+use crate::rights::stand_ins::StandIns;
 use crate::rights::stored_tokens::StoredTokens;
 use crate::rights::suspect_refusals::Refusals;
 use crate::rights::unsupported_scopes::Exceptions;
@@ -80,6 +85,7 @@ pub(crate) struct TokenRights {
     pub(crate) accounts: Accounts,
     pub(crate) legacy: Arc<dyn LegacyHub>,
     pub(crate) refusals: Arc<Refusals>,
+    pub(crate) fitness: Fitness,
     pub(crate) settings: Settings,
     pub(crate) orders: Arc<Orders>,
     pub(crate) waivers: Arc<Waivers>,
@@ -96,6 +102,9 @@ pub(crate) struct TokenRights {
     pub(crate) bookmarks: Arc<Bookmarks>,
     pub(crate) first_uses: Arc<FirstUses>,
     pub(crate) permits: Arc<PermissionChecks>,
+    /// The hub's answers to appeals. No other yes will do for one, since it may have been for less.
+    pub(crate) appealed: Arc<PermissionChecks>,
+    pub(crate) stand_ins: Arc<StandIns>,
     pub(crate) exceptions: Arc<Exceptions>,
     pub(crate) kept_tokens: Arc<StoredTokens>,
     pub(crate) rounds: Arc<Rounds>,

@@ -4,7 +4,8 @@
 //! restricted files unless the hub has allowed that very token to do so in that very repository.
 //!
 //! A yes is relied on for one token lifetime, and then the hub must answer again. A no is never
-//! remembered, so someone who has just been granted access has it at once.
+//! remembered, so someone who has just been granted access has it at once. While the hub refuses a token for
+//! asking too much, which our own trials can bring about, its last yes to a read stands for the grace.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -13,9 +14,9 @@ use std::time::Duration;
 use futures::future::try_join;
 use quick_cache::sync::Cache;
 use tessera_accounts::{Access, Caller, Origin, TokenId};
-use tessera_catalog::{Repository, RepositoryRecord};
+use tessera_catalog::{Repository, RepositoryName, RepositoryRecord};
 use tessera_hub::upstream::{Permit, origin_of};
-use tessera_legacy::Credential;
+use tessera_legacy::{Credential, Objection, Probe, heeding_limits, objection_to_user};
 use tessera_migration::is_legacy;
 use tessera_runtime::ErrorKind;
 use tessera_runtime::phase::{Phase, timed};
@@ -24,13 +25,15 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::Instant;
 
 use super::TokenRights;
-use crate::{CACHED_ITEMS, Result};
+use crate::{CACHED_ITEMS, Error, Result};
 
 pub(crate) type Question = (TokenId, RepositoryId, Access);
 
 /// This node's cache of the permissions that the legacy hub has granted, and its checks in progress.
 pub(crate) struct PermissionChecks {
     granted: Cache<Question, Instant>,
+    /// When the hub itself last said so. Nothing but its own answer renews this.
+    last_yes: Cache<Question, Instant>,
     /// Locked while a request is putting that question to the hub.
     asking: Cache<Question, Arc<Mutex<()>>>,
     /// When a refusal last made this node examine the token again.
@@ -41,6 +44,7 @@ impl Default for PermissionChecks {
     fn default() -> Self {
         Self {
             granted: Cache::new(CACHED_ITEMS),
+            last_yes: Cache::new(CACHED_ITEMS),
             asking: Cache::new(CACHED_ITEMS),
             doubted: Cache::new(CACHED_ITEMS),
         }
@@ -51,11 +55,22 @@ impl PermissionChecks {
     /// Remembers a yes to a question that was put at this time.
     pub(crate) fn grant(&self, question: Question, asked_at: Instant) {
         self.granted.insert(question, asked_at);
+        self.last_yes.insert(question, asked_at);
+    }
+
+    pub(super) fn was_granted_within(&self, question: Question, span: Duration) -> bool {
+        self.granted.get(&question).is_some_and(|at| at.elapsed() < span)
+    }
+
+    /// Makes the next request ask the hub.
+    pub(super) fn forget(&self, question: Question) {
+        self.granted.remove(&question);
+        self.last_yes.remove(&question);
     }
 
     /// Lets requests that arrive together share a yes. The first gets the guard, and keeps it while it
     /// asks. The others wait for that, and then need ask only if the answer was no.
-    async fn join(&self, question: Question) -> Option<OwnedMutexGuard<()>> {
+    pub(super) async fn join(&self, question: Question) -> Option<OwnedMutexGuard<()>> {
         let new_lock = || Ok::<_, Infallible>(Arc::default());
         let Ok(lock) = self.asking.get_or_insert_with(&question, new_lock);
         let first = lock.clone().try_lock_owned().ok();
@@ -75,6 +90,13 @@ impl TokenRights {
         repository: &Repository,
         mut access: Access,
     ) -> Result<Permit> {
+        // A new member may be one with an unsettled limit, under another name.
+        let owner = repository.name.owner();
+        if caller.token().is_some_and(|it| it.is_namesake_of(owner))
+            && self.accounts.has_unsettled_limit(|it| it == owner).await?
+        {
+            return Ok(Permit::Refused);
+        }
         // The hub may let everybody read this one, so only the right to write there shows anything.
         if access == Access::Read
             && self.catalog.keeps_private(repository)
@@ -109,9 +131,17 @@ impl TokenRights {
         let user = Credential::User(secret.to_owned());
         let is_beyond_its_role =
             access == Access::Write && !caller.may_at_most(access, &name, origin_of(repository));
-        if !self.is_allowed(&user, repository, access).await?
-            || is_beyond_its_role && !self.may_commit(secret, repository).await?
-        {
+        let may_go_on =
+            access == Access::Read && self.was_let_in_lately(caller, repository, access);
+        let is_allowed =
+            match heeding_limits(may_go_on, self.is_allowed(&user, repository, access)).await {
+                Err(Error::Legacy(error)) if may_go_on && error.is_rate_limit() => {
+                    return Ok(Permit::Granted);
+                }
+                answer => answer?,
+            };
+        if !is_allowed || is_beyond_its_role && !self.may_commit(secret, &repository.name).await? {
+            self.permits.last_yes.remove(&question);
             drop(first);
             if caller.may(access, &name, Origin::Legacy) {
                 self.doubt(question, secret, repository).await;
@@ -149,9 +179,34 @@ impl TokenRights {
         }
     }
 
+    /// Notes that the hub has answered a token's own request in a private repository.
+    pub(crate) fn note_let_in(&self, question: Question, asked_at: Instant) {
+        self.permits.last_yes.insert(question, asked_at);
+    }
+
+    /// Whether the hub has given the caller this access to this very repository within the grace.
+    pub(crate) fn was_let_in_lately(
+        &self,
+        caller: &Caller,
+        to: &Repository,
+        access: Access,
+    ) -> bool {
+        let (id, is_recent) =
+            (caller.token_id(), |at: Instant| at.elapsed() < self.settings.token_grace);
+        let was_sampled = |(probe, at): (Probe, Instant)| {
+            is_recent(at) && probe.tried.iter().any(|it| it.0 == to.name && it.1 >= Some(access))
+        };
+        self.permits.last_yes.get(&(id, to.id, access)).is_some_and(is_recent)
+            || access == Access::Read
+                && !to.authority.is_switched()
+                && self
+                    .tokens_probed
+                    .get(&(id, to.name.owner().to_owned()))
+                    .is_some_and(was_sampled)
+    }
+
     pub(crate) fn is_granted(&self, question: Question) -> bool {
-        let granted = self.permits.granted.get(&question);
-        granted.is_some_and(|at| at.elapsed() < self.settings.token_lifetime)
+        self.permits.was_granted_within(question, self.settings.token_lifetime)
     }
 
     /// The hub's answer about a repository, or else what `ended` makes of the name's record, if that
@@ -227,7 +282,8 @@ impl TokenRights {
 
     /// Makes the next [`Self::permit`] to write ask the hub, for a write that cannot be undone.
     pub(crate) fn forget_permit_to_write(&self, token: TokenId, repository: RepositoryId) {
-        self.permits.granted.remove(&(token, repository, Access::Write));
+        self.permits.forget((token, repository, Access::Write));
+        self.appealed.forget((token, repository, Access::Write));
     }
 
     async fn is_allowed(
@@ -249,11 +305,26 @@ impl TokenRights {
     }
 
     /// Whether a token that may upload may commit too. The hub's word that it only reads stands.
-    async fn may_commit(&self, secret: &str, repository: &Repository) -> Result<bool> {
+    pub(super) async fn may_commit(&self, secret: &str, name: &RepositoryName) -> Result<bool> {
         let user = Credential::User(secret.to_owned());
-        let takes_commits = self.legacy.takes_commits(&user, &repository.name);
+        let takes_commits = self.legacy.takes_commits(&user, name);
         let (identity, takes_commits) = try_join(self.legacy.whoami(secret), takes_commits).await?;
-        Ok(takes_commits && identity.is_some_and(|it| !it.reads_only))
+        if !takes_commits || identity.is_none_or(|it| it.reads_only) {
+            return Ok(false);
+        }
+        // Some hubs judge a write only at its commit. Until the switch they do so in any case.
+        if !self.fitness.may_probe().await? {
+            return Ok(!self
+                .catalog
+                .lookup(name)
+                .await?
+                .is_some_and(|it| it.authority.is_switched()));
+        }
+        match objection_to_user(&*self.legacy, &user, name).await {
+            Err(error) if error.absent().is_some() => Ok(false),
+            Ok(Objection::Nothing) => self.fitness.note_made(name, "main").await.map(|()| true),
+            objection => Ok(objection? != Objection::Other),
+        }
     }
 
     /// The hub has refused what the token's record allows, and after the switch that record alone

@@ -25,6 +25,8 @@ use crate::rights::stored_tokens::Entry;
 const MOST_AT_ONCE: usize = 16;
 /// Before each question.
 const PAUSE: Duration = Duration::from_millis(50);
+/// Between two laps of the hub's list.
+const SHORTEST_REST: Duration = Duration::from_secs(2);
 /// The most entries that a lap reads ahead.
 const TEXTS_AT_HAND: usize = 50_000;
 
@@ -55,6 +57,30 @@ impl Timestamped for RevalidationLap {
 impl TokenRights {
     /// Takes part in asking about every kept token, again and again, until the future is dropped.
     pub(crate) async fn watch_tokens(&self) {
+        tokio::join!(self.keep_asking_about_tokens(), self.keep_following_hidings());
+    }
+
+    async fn keep_following_hidings(&self) {
+        let (key, pause) =
+            (Key::<RevalidationLap>::new(HOME).with("hidings"), self.settings.token_lifetime);
+        loop {
+            sleep(pause.max(SHORTEST_REST)).await;
+            let lap = async {
+                if self.orders.is_verified().await? {
+                    return Ok(());
+                }
+                match Lease::take_if_due(&self.metadata, key.clone(), pause).await? {
+                    Some(lease) => lease.renew_during(self.follow_hidings()).await,
+                    None => Ok(()),
+                }
+            };
+            if let Err(error) = self.pacer.pacing().run(lap).await {
+                tracing::debug!(%error, "cannot ask the legacy hub what it hides");
+            }
+        }
+    }
+
+    async fn keep_asking_about_tokens(&self) {
         loop {
             sleep(self.settings.token_lifetime).await;
             let outcome = self.pacer.pacing().run(lap_if_due(self)).await;

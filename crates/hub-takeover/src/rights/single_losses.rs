@@ -1,115 +1,108 @@
-//! Tells a member who loses single repositories of an organisation from a token that has a limit of its own.
+//! Tells a member who lacks single repositories of an organisation from a token that has a limit of its own.
 //!
-//! A limit ends a token's rights wherever Tessera has authority, since nothing shows how far it reaches. But a token
-//! that has passed its trial in a repository had no limit there. If the hub later refuses it that one and still allows
-//! the organisation's others, it is tried everywhere again, and loses only what is refused (`models/lazy_rights.pml`).
+//! A limit leaves a token no rights of its own wherever Tessera has authority, since nothing shows how far it reaches. So
+//! where an organisation's repositories disagree, the hub is asked what the token would get in a new one (`stand_ins.rs`).
+//! That is its user's role, and the rest are exceptions. After a loss in one that has switched, the token is tried
+//! everywhere again, and loses only what is refused (`models/lazy_rights.pml`). Any other is found by its sweep.
 //!
 //! Invariant: a refusal is put down to the repository only while the token is untried there, so it gives no right
-//! in that one. One under the user's own name, or in half of an owner's repositories, is a limit all the same.
+//! in that one. One under the user's own name is a limit all the same.
 
-use std::collections::BTreeSet;
+use std::time::Duration;
 
-use futures::future::try_join_all;
 use tessera_accounts::{Access, Token};
-use tessera_catalog::{Kind, RepositoryName};
-use tessera_legacy::{Listed, Probe, Role};
+use tessera_catalog::{Repository, RepositoryName};
+use tessera_legacy::{Probe, Role};
 use tessera_metadata::FormatLevel;
 
 use super::TokenRights;
 use crate::Result;
-use crate::rights::trials::Trial;
+use crate::rights::new_tokens::id_of;
+use crate::rights::swept_lists::SweptList;
 
-/// How many repositories that have not switched may speak for a token.
-const OTHERS_TRIED: usize = 32;
+/// Far longer than a node takes to hear of the start.
+const ORDERS_DELAY: Duration = Duration::from_secs(30);
 
 #[tessera_runtime::boxed]
 impl TokenRights {
-    /// Leaves out of the organisations' `probes` the refusals that are single losses. Returns whether one is new.
+    /// Leaves out of the organisations' `probes` the refusals that are single losses. Returns whether one is new
+    /// in a repository that has switched.
     pub(super) async fn discount_single_losses(
         &self,
-        token: &Token,
+        (token, secret): (Option<&Token>, &str),
         probes: &mut [(&str, Probe)],
     ) -> Result<bool> {
+        let Some(started) = self.orders.recent().await?.started else { return Ok(false) };
+        // No stand-in could be made for an examination before the start.
+        let is_settled_as_limited = |it: &Token| {
+            it.has_unknown_limits()
+                && it.adoption.as_ref().is_some_and(|it| it.checked_at > started + ORDERS_DELAY)
+        };
         let mut has_new_loss = false;
         for (owner, probe) in probes.iter_mut().filter(|it| it.1.role == Some(Role::Limited)) {
-            let Some(had) = token.access_after_switch(owner) else { continue };
-            let Some(role) = role_beside_losses(token, had, probe) else { continue };
-            if !token.needs_trials() || !self.metadata.has_format(FormatLevel::SIX).await? {
+            if token.is_some_and(|it| !it.needs_trials() || is_settled_as_limited(it))
+                || !self.metadata.has_format(FormatLevel::SIX).await?
+            {
+                break;
+            }
+            let Some(role) = self.role_beside_exceptions((token, secret), owner, probe).await?
+            else {
                 continue;
+            };
+            for (name, access) in probe.tried.iter().filter(|it| it.1 < Some(role)) {
+                has_new_loss |=
+                    !is_known_loss(token, name, *access) && self.has_switched(name).await?;
             }
-            let mut is_new = false;
-            for (name, access) in probe.tried.iter().filter(|it| it.1 < Some(role.min(had))) {
-                is_new |= self.has_passed_more(token, name, *access).await?;
-            }
-            if is_new || token.has_single_losses() {
-                probe.role = Some(Role::Everywhere(role));
-                probe.tried.retain(|(_, access)| *access >= Some(role));
-                has_new_loss |= is_new;
-            }
+            probe.role = Some(Role::Everywhere(role));
+            probe.tried.retain(|(_, access)| *access >= Some(role));
         }
         Ok(has_new_loss)
     }
 
-    /// Whether the hub refuses a token this access in half of an owner's repositories, where so many of those that
-    /// were `tried` have `refused` and `passed` it. They may be the few that have switched, so some others count too.
-    pub(super) async fn is_mostly_refused(
+    /// The user's role, if the repositories in which a `probe` has shown more or less are exceptions.
+    async fn role_beside_exceptions(
         &self,
-        (secret, access): (&str, Access),
+        (token, secret): (Option<&Token>, &str),
         owner: &str,
-        tried: &BTreeSet<String>,
-        (mut refused, mut passed): (usize, usize),
-    ) -> Result<bool> {
-        if refused < passed {
-            return Ok(false);
+        probe: &Probe,
+    ) -> Result<Option<Access>> {
+        let had = token.and_then(|it| it.access_after_switch(owner));
+        let mut is_news = false;
+        for (name, access) in probe.tried.iter().filter(|it| it.1 < had) {
+            is_news |= !is_known_loss(token, name, *access) && self.has_switched(name).await?;
         }
-        let pages = Kind::ALL.map(|kind| self.lookups.list_page(kind, Some(owner), None));
-        let pages = try_join_all(pages).await?;
-        let others = pages.iter().flat_map(|it| &it.items).filter_map(Listed::repository);
-        let others =
-            others.filter(|it| it.name.owner() == owner && !tried.contains(&it.name.to_string()));
-        for other in Vec::from_iter(others.take(OTHERS_TRIED)) {
-            let trial = self.try_on(secret, &other.name, access).await?;
-            refused += usize::from(trial == Trial::Failed);
-            passed += usize::from(trial == Trial::Shown(Some(access)));
+        let is_usual = |(name, access): &(RepositoryName, _)| {
+            *access == had || is_known_loss(token, name, *access)
+        };
+        // A sample of nothing but losses would hide a change of role.
+        if had.is_some()
+            && probe.tried.iter().all(is_usual)
+            && probe.tried.iter().any(|it| it.1 == had)
+        {
+            return Ok(had);
         }
-        Ok(refused >= passed)
+        match self.lately_shown(id_of(secret), owner) {
+            Some(shown) if !is_news && shown == had => Ok(shown),
+            _ => self.access_in_stand_in(secret, owner, false).await,
+        }
     }
 
-    /// Whether a trial has shown more than this `access` in the hub's repository of this name.
-    async fn has_passed_more(
-        &self,
-        token: &Token,
-        name: &RepositoryName,
-        access: Option<Access>,
-    ) -> Result<bool> {
-        let Some(adoption) = token.adoption.as_ref().filter(|it| it.was_tried) else {
+    /// Whether the hub's repository of this name has switched, whatever it is called here by now.
+    async fn has_switched(&self, name: &RepositoryName) -> Result<bool> {
+        let is_its_copy =
+            |it: Repository| it.authority.is_switched() && it.authority.legacy_id().is_some();
+        if self.catalog.lookup(name).await?.is_some_and(is_its_copy) {
+            return Ok(true);
+        }
+        let Some(list) = SweptList::of(&self.metadata, name.owner()).await? else {
             return Ok(false);
         };
-        let (untried, owner) = (&adoption.untried, name.owner());
-        if untried.owners.contains_key(owner)
-            || untried.limit(owner, Some(&name.to_string())) <= access
-        {
-            return Ok(false);
-        }
-        let Some(found) = self.catalog.lookup(name).await? else { return Ok(false) };
-        let ours = self.catalog.follow_to_the_end(found.id).await?.map(|it| it.for_trials());
-        Ok(ours.is_some_and(|it| {
-            it.name == *name
-                && it.authority.legacy_id().is_some()
-                && it.authority.is_switched()
-                && !it.awaits_trials
-        }))
+        Ok(!list.among(std::slice::from_ref(name)).await?.is_empty())
     }
 }
 
-/// The role that a probe shows, if its refusals are single losses. The hub may have changed the one that the token `had`.
-fn role_beside_losses(token: &Token, had: Access, probe: &Probe) -> Option<Access> {
-    let is_lost = |name: &RepositoryName| {
-        token.untried().is_some_and(|it| it.repositories.contains_key(&name.to_string()))
-    };
-    // More in one repository than in another is a grant, and no promotion.
-    match probe.tried.iter().any(|(name, access)| *access == Some(had) && !is_lost(name)) {
-        true => Some(had),
-        false => probe.tried.iter().filter_map(|(_, access)| *access).max(),
-    }
+/// Whether a token's record already leaves it no more than this `access` in a repository.
+fn is_known_loss(token: Option<&Token>, name: &RepositoryName, access: Option<Access>) -> bool {
+    let left = token.filter(|it| it.has_single_losses()).and_then(Token::untried);
+    left.is_some_and(|it| it.limit(name.owner(), Some(&name.to_string())) <= access)
 }

@@ -10,9 +10,18 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Accounts, StoredToken, Token, TokenId};
+use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Metadata, Record};
 
 use crate::{Error, MAX_ATTEMPTS, Result};
+
+/// There are 256 such lists.
+const UNIDENTIFIED_IN_A_LIST: usize = 16;
+
+/// In the place of an owner. No account can have this name.
+fn nobody_for(token: TokenId) -> String {
+    format!("?{:02x}", token.0[0])
+}
 
 /// One token's encrypted text, as it is listed under one owner.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +67,25 @@ impl StoredTokens {
             }
         }
         self.change(owner, secret, |writes| writes.unwrap_or(false)).await
+    }
+
+    /// Lists a token of which the hub has failed to say whose it is, so that `verify` asks. Anybody can make
+    /// those up, so there is room for only a few thousand.
+    pub(crate) async fn note_unidentified(&self, secret: &str) -> Result<()> {
+        let owner = nobody_for(TokenId::of(Sha256::of(secret.as_bytes())));
+        if self.first(&owner, UNIDENTIFIED_IN_A_LIST).await?.len() < UNIDENTIFIED_IN_A_LIST {
+            self.note_new(&owner, secret).await?;
+        }
+        Ok(())
+    }
+
+    /// Frees that room, once the hub has answered and the token is listed under its user if it has one.
+    pub(crate) async fn forget_unidentified(&self, id: TokenId) -> Result<()> {
+        let key = self.list(&nobody_for(id)).with(id);
+        if self.metadata.get(&key).await?.is_some() {
+            self.metadata.delete(&key).await?;
+        }
+        Ok(())
     }
 
     /// Sets [`Entry::seems_to_write`].

@@ -80,20 +80,6 @@ impl Refusals {
         Ok(())
     }
 
-    /// Whether the hub refuses a token in all of its user's `own` repositories that were tried, although it has
-    /// admitted the same token to one of them. A token that is only narrowed is still admitted somewhere.
-    pub(crate) async fn has_shut_out(&self, token: TokenId, own: &Probe) -> Result<bool> {
-        if own.role != Some(Role::Limited) {
-            return Ok(false);
-        }
-        let Some(earlier) = self.metadata.get(&self.admitted_key(token)).await? else {
-            return Ok(false);
-        };
-        let Admitted { access, to } = earlier.value;
-        Ok(own.tried.iter().all(|(_, now)| *now < Some(access))
-            && own.tried.iter().any(|(name, _)| to.contains(name)))
-    }
-
     /// What the hub gave a token in one of its user's own repositories, if that was among the few last tried.
     pub(crate) async fn last_admitted(
         &self,

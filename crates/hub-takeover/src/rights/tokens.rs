@@ -203,15 +203,16 @@ impl TokenRights {
             Result::<_>::Ok((owner.as_str(), probe))
         });
         let mut probes = try_join_all(probes).await?;
-        // A released hub may be closed to its users, and will be off before it could relent.
-        if self.refusals.has_shut_out(id, &probes[0].1).await? && self.orders.is_verified().await? {
-            tracing::warn!(token = %id, "the released hub refuses a token in its user's own repositories");
+        if let Some(token) = record.filter(|it| it.adoption.as_ref().is_some_and(|it| it.was_tried))
+            && self.is_closed_to((token, secret), &probes).await?
+        {
+            tracing::warn!(token = %id, "the released hub is closed to a token, which keeps its rights");
             probes.iter_mut().for_each(|(_, probe)| *probe = Probe::default());
         }
-        let has_lost_one = match record {
-            Some(token) => self.discount_single_losses(token, &mut probes[1..]).await?,
-            None => false,
-        };
+        let was_mixed = probes.iter().any(|it| it.1.role == Some(Role::Limited));
+        let has_lost_one = !identity.is_limited
+            && probes[0].1.role != Some(Role::Limited)
+            && self.discount_single_losses((record, secret), &mut probes[1..]).await?;
         let mut roles = BTreeMap::from_iter(probes.iter().map(|(owner, it)| (*owner, it.role)));
         // A token that writes elsewhere is not limited by its user's having only archived repositories.
         if probes[0].1.tried.is_empty()
@@ -242,8 +243,9 @@ impl TokenRights {
         {
             let names: Result<Vec<_>, _> =
                 adoption.refused_in.iter().map(|it| it.parse()).collect();
+            // If its answers are still mixed, those refusals have turned out to be single losses.
             if let Ok(names) = names
-                && self.has_its_rights_in(secret, &vouched, &names).await?
+                && (was_mixed || self.has_its_rights_in(secret, &vouched, &names).await?)
             {
                 vouched.allowed_in.clone_from(&adoption.refused_in);
             }
@@ -269,7 +271,7 @@ impl TokenRights {
     }
 
     /// Logs a token's rights in the cells, if they differ from those in its `earlier` record.
-    async fn log_change(&self, earlier: Option<&Token>) -> Result<()> {
+    pub(super) async fn log_change(&self, earlier: Option<&Token>) -> Result<()> {
         let Some(earlier) = earlier else { return Ok(()) };
         let now = self.accounts.token(earlier.id()).await?;
         let Some(now) = now.filter(|it| it.legacy_rights() != earlier.legacy_rights()) else {
@@ -305,7 +307,7 @@ impl TokenRights {
 
     /// What trying a token on one owner's repositories shows, and whether that is a new trial. Each node makes
     /// one now and then, and takes the chance to see whether the operator's token sees as much.
-    async fn probe(
+    pub(super) async fn probe(
         &self,
         secret: &str,
         owner: &str,

@@ -8,14 +8,16 @@ use std::time::Duration;
 
 use tessera_accounts::Access;
 use tessera_catalog::RepositoryName;
-use tessera_legacy::{Credential, Error as LegacyError};
+use tessera_legacy::{Credential, Error as LegacyError, heeding_limits};
 use tessera_runtime::{ErrorKind, patiently};
 
 use super::TokenRights;
-use crate::{Obstacle, Reason, Result};
+use crate::{Error, Obstacle, Reason, Result};
 
 /// One passing failure among hundreds of requests must not make them all begin again.
 const TRIAL_PATIENCE: Duration = Duration::from_secs(2);
+/// How often a trial waits out its token's rate limit, before that counts as any other failure.
+const MOST_REFUSALS: usize = 5;
 
 /// The result of probing a token's access to one repository.
 #[derive(Clone, Copy, PartialEq)]
@@ -65,6 +67,22 @@ impl TokenRights {
         }
     }
 
+    /// Makes a `trial` that nobody waits for, within what the hub allows that token's user.
+    pub(super) async fn sparing<T, F: Future<Output = Result<T>> + Send>(
+        &self,
+        secret: &str,
+        trial: impl Fn() -> F + Send + Sync,
+    ) -> Result<T> {
+        let mut refusals = 0;
+        loop {
+            self.legacy.until_spared(secret).await;
+            match heeding_limits(refusals < MOST_REFUSALS, trial()).await {
+                Err(Error::Legacy(error)) if error.is_rate_limit() => refusals += 1,
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// All that can be tried in a repository whose large files are closed to everybody.
     async fn shows_refs(&self, secret: &str, name: &RepositoryName) -> Result<bool> {
         match self.legacy.refs(&Credential::User(secret.to_owned()), name).await {
@@ -97,7 +115,7 @@ impl TokenRights {
         name: &RepositoryName,
         to: Access,
     ) -> Result<bool> {
-        let may_pass = |error: &LegacyError| error.kind() == ErrorKind::Retry;
+        let may_pass = |it: &LegacyError| it.kind() == ErrorKind::Retry && !it.is_rate_limit();
         Ok(patiently(TRIAL_PATIENCE, may_pass, || self.legacy.allows(who, name, to)).await?)
     }
 }

@@ -60,13 +60,32 @@ impl Exceptions {
         name: &RepositoryName,
         is_private: bool,
     ) -> Result<Option<Obstacle>> {
+        self.obstacle_among(name, is_private, &["", &name.to_string()]).await
+    }
+
+    /// The same, of the tokens that the hub has let into this very repository.
+    pub(crate) async fn obstacle_of_guests(
+        &self,
+        name: &RepositoryName,
+        is_private: bool,
+    ) -> Result<Option<Obstacle>> {
+        self.obstacle_among(name, is_private, &[&name.to_string()]).await
+    }
+
+    async fn obstacle_among(
+        &self,
+        name: &RepositoryName,
+        is_private: bool,
+        lists: &[&str],
+    ) -> Result<Option<Obstacle>> {
         let (full_name, mut named) = (name.to_string(), Vec::new());
         let noted = |within: &str| {
             let is_guest = !within.is_empty();
             let entries = self.metadata.scan_all(self.list(name.owner(), within));
             entries.map_ok(move |(key, entry)| (key, entry.value.token, is_guest))
         };
-        let mut entries = stream::select(noted(""), noted(&full_name)).boxed();
+        let mut entries =
+            stream::select_all(Vec::from_iter(lists.iter().map(|it| noted(it)))).boxed();
         while named.len() < TOKENS_NAMED
             && let Some((key, id, is_guest)) = entries.try_next().await?
         {

@@ -84,6 +84,7 @@ impl Verifier {
         if verdict.is_unswitched {
             obstacles.extend(self.exceptions.obstacle(name, theirs.private).await?);
         } else {
+            obstacles.extend(self.exceptions.obstacle_of_guests(name, ours.private).await?);
             obstacles.extend(MissingFiles::of(&self.importer, ours.id).doubts(name).await?);
         }
         let mut judged = self.waivers.apply(&name.to_string(), obstacles).await?;

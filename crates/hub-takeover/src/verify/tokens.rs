@@ -56,7 +56,7 @@ impl Verifier {
         let unusual =
             self.accounts.scan_tokens().inspect_ok(|it| holders.add(it)).try_filter(|it| {
                 let is_doubted = it.adoption.as_ref().is_some_and(|it| !it.namesakes.is_empty());
-                ready(is_doubted || it.untried().is_some())
+                ready(is_doubted || it.untried().is_some() || it.has_unknown_limits())
             });
         let mut unusual: Vec<_> = unusual.try_collect().await?;
         unusual.sort_by_cached_key(|token| (token.user.clone(), token.created_at));
@@ -66,7 +66,7 @@ impl Verifier {
             (it.members_without_tokens, it.members_unknown) = members.clone()
         })
         .await?;
-        verdict.notes.extend(untried_note(&unusual));
+        verdict.notes.extend(untried_note(&unusual).into_iter().chain(limited_note(&unusual)));
         self.report_doubted(&unusual, is_waived, &mut verdict).await?;
         if [&verdict.problems, &verdict.notes, &verdict.waived].iter().all(|it| it.is_empty()) {
             return Ok(());
@@ -130,6 +130,17 @@ impl Verifier {
         }))
     }
 
+    /// A token may be shown again only once the hub is off. A rehearsal leaves nothing on that hub.
+    async fn settle_what_is_made_here(&self, id: TokenId, secret: &str) -> Result<()> {
+        let Some(token) = self.accounts.token(id).await? else { return Ok(()) };
+        if self.orders.recent().await?.goals.switch_everything() {
+            let roles = token.adoption.as_ref().map(|it| it.roles()).unwrap_or_default();
+            let owners = Vec::from_iter(roles.iter().map(|it| it.0).chain([&*token.user]));
+            self.rights.settle_by_stand_ins(&token, secret, &owners).await?;
+        }
+        Ok(())
+    }
+
     async fn verify_token(&self, id: TokenId, secret: &str) -> Result<()> {
         // One without a record was listed by a gateway that died before it had examined it.
         if self.accounts.token(id).await?.is_some_and(|token| token.revoked) {
@@ -139,7 +150,10 @@ impl Verifier {
             match self.rights.ask_about(secret, None).await {
                 Err(Error::Legacy(_)) if self.rights.tells_no_tokens_apart().await? => Ok(()),
                 Err(error) => Err(error),
-                Ok(_) => self.rights.try_where_untried(id, secret).await,
+                Ok(_) => {
+                    self.settle_what_is_made_here(id, secret).await?;
+                    self.rights.try_where_untried(id, secret).await
+                }
             }
         };
         // One passing failure among thousands of tokens must not cost a whole round.
@@ -163,6 +177,20 @@ fn untried_note(tokens: &[Token]) -> Option<String> {
         format!(
             "some could not be tried everywhere, and lack rights where they were not. Import them whole \
              and verify again, or state their scope with `tessera migrate import-tokens --only`: {}",
+            named.join(", ")
+        )
+    })
+}
+
+/// What the operator is told of tokens with a limit that only the hub knows.
+fn limited_note(tokens: &[Token]) -> Option<String> {
+    let limited = tokens.iter().filter(|it| it.is_valid() && it.has_unknown_limits());
+    let named =
+        Vec::from_iter(limited.take(TOKENS_NAMED).map(|it| format!("{} of {}", it.id(), it.user)));
+    (!named.is_empty()).then(|| {
+        format!(
+            "some have a limit that only the legacy hub knows, and will have no rights without it. State \
+             their scope with `tessera migrate import-tokens --only`: {}",
             named.join(", ")
         )
     })

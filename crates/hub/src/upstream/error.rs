@@ -64,6 +64,8 @@ impl Refusal {
 const SHA256_FORMAT: &str = "this repository is in git's SHA-256 format, and stays on the legacy hub: \
                              it can be downloaded, and otherwise reached only by git";
 
+const RATE_LIMIT: &str = "status 429: it takes no more requests with these credentials for now";
+
 /// The words for a reply that gives no reason.
 pub fn bare_message(status: u16) -> String {
     format!("the legacy hub answered with status {status}")
@@ -96,6 +98,16 @@ impl Error {
     /// Whether it is that refusal.
     pub fn is_sha256_format(&self) -> bool {
         matches!(self, Self::Refused(refusal) if refusal.message == SHA256_FORMAT)
+    }
+
+    /// A 429 for a user's token, or for a stranger, that the caller has asked to hear of at once.
+    pub fn rate_limit() -> Self {
+        Self::NotSent { reason: RATE_LIMIT.into() }
+    }
+
+    /// Whether it is that.
+    pub fn is_rate_limit(&self) -> bool {
+        matches!(self, Self::NotSent { reason } if reason == RATE_LIMIT)
     }
 
     /// A call that got no usable answer.

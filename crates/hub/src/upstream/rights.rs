@@ -46,6 +46,18 @@ pub trait Rights: Send + Sync {
         access: Access,
     ) -> Result<bool>;
 
+    /// Whether the upstream gives a token this access to its copy of a switched repository, although the token's record
+    /// does not.
+    async fn appeal(
+        &self,
+        caller: &Caller,
+        repository: &Repository,
+        access: Access,
+    ) -> Result<bool>;
+
+    /// Whether a token that was taken to only read under this owner has gained rights on a second look.
+    async fn reconsider(&self, caller: &Caller, owner: &str) -> Result<bool>;
+
     /// Whether the upstream gives one of its tokens this access to a repository that has not switched.
     async fn permit(
         &self,

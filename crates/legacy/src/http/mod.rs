@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use quick_cache::sync::Cache;
 use reqwest::header::HeaderMap;
-use reqwest::{RequestBuilder, Response, Url};
+use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tessera_catalog::RepositoryName;
 use tessera_chunking::Sha256;
@@ -37,6 +37,7 @@ use transport::Clients;
 pub use transport::Deadlines;
 pub use urls::{fits_a_url, plain_segments, revision_fits_a_url};
 
+use crate::allowance::{Allowances, is_heeded};
 use crate::{Credential, Cursor, Error, Page, Result};
 
 const CACHED_URLS: usize = 16_384;
@@ -65,6 +66,7 @@ pub struct HttpHub {
     ignores_ranges: Arc<AtomicBool>,
     /// Repositories that were described with very many paths.
     large_repositories: Arc<Cache<RepositoryName, ()>>,
+    allowances: Arc<Allowances>,
 }
 
 impl HttpHub {
@@ -79,6 +81,7 @@ impl HttpHub {
             urls: Cache::new(CACHED_URLS).into(),
             ignores_ranges: Arc::default(),
             large_repositories: Cache::new(CACHED_NAMES).into(),
+            allowances: Arc::default(),
         })
     }
 
@@ -106,8 +109,31 @@ impl HttpHub {
         request: RequestBuilder,
         silence: Duration,
     ) -> Result<Response> {
-        let reply = transport::send(self.sign(credential, request)?, silence).await;
+        let reply = self.exchange(credential, request, silence).await?;
+        let reply = transport::accept(reply, silence).await;
         self.unless_moved(reply.map_err(|error| blame_setting(credential, error))?)
+    }
+
+    /// Sends a request once, and counts it against its token's allowance.
+    async fn exchange(
+        &self,
+        credential: &Credential,
+        request: RequestBuilder,
+        silence: Duration,
+    ) -> Result<Response> {
+        let reply = transport::exchange(self.sign(credential, request)?, silence).await?;
+        let is_too_much = reply.status() == StatusCode::TOO_MANY_REQUESTS;
+        match credential {
+            Credential::User(token) if is_too_much => {
+                let seconds =
+                    transport::header(&reply, "retry-after").and_then(|it| it.parse().ok());
+                self.allowances.note_refused(token, seconds.map(Duration::from_secs));
+            }
+            Credential::User(token) => self.allowances.note_served(token),
+            Credential::Operator => return Ok(reply),
+            Credential::Anonymous => {}
+        }
+        if is_too_much && is_heeded() { Err(Error::rate_limit()) } else { Ok(reply) }
     }
 
     /// Reads JSON, and the cursor of the page after it.

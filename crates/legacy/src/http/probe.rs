@@ -1,13 +1,18 @@
-//! Finds out what a token may do by trying it, since `whoami` need not say. Nothing is changed.
+//! Finds out what a token may do by trying it, since `whoami` need not say. Nothing of a user's is changed.
 
 use futures::TryFutureExt;
 use futures::future::{join_all, try_join_all};
 use tessera_accounts::Access;
 use tessera_catalog::{Kind, RepositoryName};
 use tessera_chunking::Sha256;
+use tessera_hub::upstream::Creation;
 
 use super::{HttpHub, wire};
-use crate::{Absent, Credential, Error, Listed, Object, Probe, Refusal, Repository, Result, Role};
+use crate::trial::new_scratch;
+use crate::{
+    Absent, Credential, Error, LegacyHub, Listed, Object, Probe, Refusal, Repository, Result, Role,
+    Write, is_scratch,
+};
 
 /// How often each of two tokens is tried before we conclude that the hub treats them differently.
 ///
@@ -47,8 +52,10 @@ impl HttpHub {
         owner: &str,
         also: Option<&RepositoryName>,
     ) -> Result<Probe> {
-        let (shown, all) =
+        let (mut shown, mut all) =
             futures::try_join!(self.owned(user, owner), self.owned(&Credential::Operator, owner))?;
+        let stand_in = all.iter().map(|it| it.name.clone()).find(is_scratch);
+        [&mut shown, &mut all].into_iter().for_each(|it| it.retain(|it| !is_scratch(&it.name)));
         let unshown = all.iter().find(|it| it.private && shown.iter().all(|own| own.id != it.id));
         let mut names = Vec::from_iter(shown.iter().take(2).chain(unshown).map(|it| &it.name));
         names.extend(also.filter(|also| !names.contains(also)));
@@ -70,7 +77,13 @@ impl HttpHub {
                 _ => Ok(None),
             }
         };
-        let (roles, hidden_from_operator) = futures::try_join!(tries, hidden)?;
+        let (mut roles, hidden_from_operator) = futures::try_join!(tries, hidden)?;
+        if let Some(name) = stand_in.as_ref().filter(|_| roles.iter().all(|it| it.role().is_none()))
+            && self.ask_leave(user, name, Access::Write).await?
+        {
+            names.push(name);
+            roles.push(Shown::Role(Role::Everywhere(Access::Write)));
+        }
         let combine = |one, other| if one == other { one } else { Role::Limited };
         // Where only archived repositories answer, nothing shows a right to write.
         let at_least = roles.contains(&Shown::Archived).then_some(Role::Everywhere(Access::Read));
@@ -80,6 +93,29 @@ impl HttpHub {
         let tried =
             tried.filter_map(|(name, role)| Some((name.clone(), access(role.role()?)))).collect();
         Ok(Probe { role, tried, hidden_from_operator, listed: [shown, all].concat() })
+    }
+
+    pub(super) async fn try_in_stand_in(
+        &self,
+        user: &Credential,
+        owner: &str,
+        may_stay: bool,
+    ) -> Result<Option<Role>> {
+        let name = RepositoryName::within(Kind::Model, &format!("{owner}/{}", new_scratch()));
+        let Ok(name) = name else { return Ok(None) };
+        let creation = Creation { private: Some(true), options: Default::default(), copy_of: None };
+        match self.write(&Credential::Operator, &name, &Write::Create(creation)).await {
+            Err(Error::Refused(_)) => return Ok(None),
+            made => made?,
+        };
+        let shown = self.role_in(user, &name).await;
+        if !(may_stay && matches!(shown, Ok(Shown::Role(Role::Everywhere(Access::Write))))) {
+            self.write(&Credential::Operator, &name, &Write::Delete).await.ok();
+        }
+        match shown? {
+            Shown::Nothing => Err(Error::unknown("it denies a repository that it has just made")),
+            shown => Ok(shown.role()),
+        }
     }
 
     async fn role_in(&self, user: &Credential, name: &RepositoryName) -> Result<Shown> {
@@ -168,7 +204,7 @@ impl HttpHub {
     /// The first page of each kind of an owner's repositories, with the private ones first.
     async fn owned(&self, credential: &Credential, owner: &str) -> Result<Vec<Repository>> {
         let pages = Kind::ALL.map(|kind| async move {
-            match self.list(credential, kind, Some(owner), None).await {
+            match self.list_with_scratch(credential, kind, Some(owner), None).await {
                 Err(Error::Refused(_) | Error::OperatorRejected) => Ok(Vec::new()),
                 page => page.map(|page| page.items),
             }

@@ -99,7 +99,7 @@ impl HttpHub {
         silence: Duration,
     ) -> Result<Response> {
         let request = self.clients.reads.request(method, url).header(ACCEPT_ENCODING, "identity");
-        transport::exchange(self.sign(credential, request)?, silence).await
+        self.exchange(credential, request, silence).await
     }
 }
 

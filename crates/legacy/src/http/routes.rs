@@ -17,7 +17,7 @@ use super::urls::{with_path, with_ref, with_revision};
 use super::{HttpHub, download, transport, wire};
 use crate::{
     Body, Commit, Credential, Cursor, Entry, Error, Folder, Identity, LegacyHub, Listed, Object,
-    OtherRefs, Page, Probe, Repository, Resolved, Result, StoredObject, Write,
+    OtherRefs, Page, Probe, Repository, Resolved, Result, Role, StoredObject, Write,
 };
 
 /// The page size that we wish for.
@@ -74,6 +74,19 @@ impl LegacyHub for HttpHub {
         also: Option<&RepositoryName>,
     ) -> Result<Probe> {
         self.probe_owner(&Credential::User(token.to_owned()), owner, also).await
+    }
+
+    async fn role_in_stand_in(
+        &self,
+        token: &str,
+        owner: &str,
+        may_stay: bool,
+    ) -> Result<Option<Role>> {
+        self.try_in_stand_in(&Credential::User(token.to_owned()), owner, may_stay).await
+    }
+
+    async fn until_spared(&self, token: &str) {
+        self.allowances.turn(token).await
     }
 
     async fn refuses_operator(&self, repository: &RepositoryName) -> Result<bool> {
@@ -408,15 +421,25 @@ impl HttpHub {
         owner: Option<&str>,
         cursor: Option<Cursor>,
     ) -> Result<Page<Listed>> {
+        let mut page = self.list_with_scratch(credential, kind, owner, cursor).await?;
+        page.items.retain(|it| it.repository().is_none_or(|it| !crate::is_scratch(&it.name)));
+        Ok(page)
+    }
+
+    pub(super) async fn list_with_scratch(
+        &self,
+        credential: &Credential,
+        kind: Kind,
+        owner: Option<&str>,
+        cursor: Option<Cursor>,
+    ) -> Result<Page<Listed>> {
         let query: Vec<_> = [("limit", PAGE_ITEMS)]
             .into_iter()
             .chain(owner.map(|owner| ("author", owner)))
             .collect();
         let first = (self.url(&["api", kind.plural()]), &query[..]);
         let listed = |it: wire::Repository| it.listed(kind);
-        let mut page = self.page(credential, first, cursor, listed).await?;
-        page.items.retain(|it| it.repository().is_none_or(|it| !crate::is_scratch(&it.name)));
-        Ok(page)
+        self.page(credential, first, cursor, listed).await
     }
 
     fn write_request(&self, repository: &RepositoryName, write: &Write) -> Result<RequestBuilder> {

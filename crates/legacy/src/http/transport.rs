@@ -96,7 +96,7 @@ impl Attempts {
         let failing_since = *self.failing_since.get_or_insert_with(Instant::now);
         let settled =
             matches!(error, Error::Refused(_) | Error::OperatorRejected | Error::WrongSize { .. });
-        if settled || failing_since.elapsed() >= self.allowed {
+        if settled || error.is_rate_limit() || failing_since.elapsed() >= self.allowed {
             return Err(error);
         }
         tracing::debug!(%error, "repeating a read of the legacy hub");

@@ -43,8 +43,7 @@ impl From<Whoami> for model::Identity {
             _ => Role::Limited,
         };
         let token = &auth["accessToken"];
-        let end = [&auth["expiresAt"], &token["expiresAt"]].into_iter().find(|it| !it.is_null());
-        let expires = end.map(|it| date(it.as_str().map(str::to_owned))).filter(|it| it.0 > 0);
+        let ends = [&auth["expiresAt"], &token["expiresAt"]].map(end_of_token);
         let accounts = orgs.iter().map(|it| (&it.name, &it.id)).chain([(&name, &id)]);
         let ids = accounts.filter_map(|(name, id)| match id {
             Value::String(id) if !id.is_empty() => Some((name.clone(), id.clone())),
@@ -56,12 +55,36 @@ impl From<Whoami> for model::Identity {
             user: name,
             organisations: orgs.into_iter().map(|it| (it.name, it.role_in_org.map(role))).collect(),
             reads_only: token["role"] == "read",
-            expires,
+            expires: ends.into_iter().flatten().flatten().min(),
             is_limited: !token["fineGrained"].is_null()
-                || end.is_some() && expires.is_none()
+                || ends.contains(&None)
                 || !matches!(token["role"].as_str(), None | Some("read" | "write" | "admin")),
         }
     }
+}
+
+/// When a token ends, if ever. `None` if that cannot be read.
+fn end_of_token(said: &Value) -> Option<Option<Timestamp>> {
+    /// In seconds this is after the year 5000, and in milliseconds it is in 1973.
+    const FIRST_IN_MILLISECONDS: f64 = 1e11;
+    let of_number = |it: f64| if it < FIRST_IN_MILLISECONDS { it * 1000.0 } else { it } as i64;
+    let milliseconds = match said {
+        Value::Null | Value::Bool(false) => 0,
+        Value::Number(number) => of_number(number.as_f64()?),
+        Value::String(text) if text.is_empty() => 0,
+        Value::String(text) => match text.parse() {
+            Ok(number) => of_number(number),
+            // A date without a zone is in UTC.
+            Err(_) => [text.clone(), format!("{text}Z")]
+                .iter()
+                .find_map(|it| chrono::DateTime::parse_from_rfc3339(it).ok())?
+                .timestamp_millis(),
+        },
+        _ => return None,
+    };
+    // Go writes "never" as the year 1, and others as zero or less.
+    let since_epoch = u64::try_from(milliseconds).ok().filter(|it| *it > 0);
+    Some(since_epoch.map(|it| Timestamp(0) + std::time::Duration::from_millis(it)))
 }
 
 /// The hub's description of a repository. Its `siblings` are only counted: the hub cuts that list short, and

@@ -106,8 +106,8 @@ pub(crate) async fn run(Args { verb, operator }: Args, output: Output) -> Result
                      rights. For somebody else, revoke this token and use --new-user."
                 )),
                 Some(false) if !new_user => output.note(format!(
-                    "If the legacy hub has a {user}, its tokens get no rights in what is made in \
-                     Tessera. If that is the same person, use --same-accounts."
+                    "If the legacy hub has a {user}, that is another account, with other \
+                     repositories. If that is the same person, use --same-accounts."
                 )),
                 _ => {}
             }

@@ -268,3 +268,16 @@ async fn an_import_does_not_give_back_a_role_that_the_hub_took_away() -> Result<
     import(&world, "hf_cat cat lab", &[]).await?;
     ensure_closed(&model).await
 }
+
+#[tokio::test]
+async fn an_unsettled_limit_keeps_new_members_out_of_what_has_not_switched() -> Result<()> {
+    let (mut world, liar) = with_known_cat().await?;
+    secret(&world, "lab/unswitched").await?;
+    limit_as_before(&mut world.gateway, "cat", None).await?;
+    let kittys = through(&world, "hf_kitty", "lab/unswitched");
+    ensure_closed(&kittys).await?;
+    ensure_readable(&through(&world, "hf_other", "lab/unswitched")).await?;
+    let _left = leave_on_the_hub(&liar, "cat");
+    world.gateway.operator.run(&REMOVE_CAT).await?;
+    eventually("Kitty is in", async || Ok(kittys.refs().await.is_ok())).await
+}

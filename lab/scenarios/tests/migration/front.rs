@@ -44,16 +44,25 @@ impl World {
         answer: impl Fn(Asked) -> F + Clone + Send + Sync + 'static,
     ) -> Result<(Self, Front)> {
         let legacy = Self::legacy_hub(setup).await?;
-        let listener = TcpListener::bind(lab_cluster::free_address()?).await?;
-        let (url, hub) = (format!("http://{}", listener.local_addr()?), Client::new(&legacy.url));
-        let route = move |head: Parts, body: Bytes| {
-            let answer = answer(Asked { head, body, hub: hub.clone() });
-            async { answer.await.map_err(|it| (reqwest::StatusCode::BAD_GATEWAY, it.to_string())) }
-        };
-        let router =
-            axum::Router::new().fallback(route).layer(axum::extract::DefaultBodyLimit::disable());
-        let mut front = Front::new();
-        front.spawn(axum::serve(listener, router).into_future());
+        let (url, front) = in_front_of(&legacy.url, answer).await?;
         Ok((Self::around(&url, legacy, setup).await?, front))
     }
+}
+
+/// Serves `answer` in front of the hub at this URL, and returns its own.
+pub(crate) async fn in_front_of<F: Future<Output = Result<Response>> + Send + 'static>(
+    hub: &str,
+    answer: impl Fn(Asked) -> F + Clone + Send + Sync + 'static,
+) -> Result<(String, Front)> {
+    let listener = TcpListener::bind(lab_cluster::free_address()?).await?;
+    let (url, hub) = (format!("http://{}", listener.local_addr()?), Client::new(hub));
+    let route = move |head: Parts, body: Bytes| {
+        let answer = answer(Asked { head, body, hub: hub.clone() });
+        async { answer.await.map_err(|it| (reqwest::StatusCode::BAD_GATEWAY, it.to_string())) }
+    };
+    let router =
+        axum::Router::new().fallback(route).layer(axum::extract::DefaultBodyLimit::disable());
+    let mut front = Front::new();
+    front.spawn(axum::serve(listener, router).into_future());
+    Ok((url, front))
 }

@@ -7,7 +7,7 @@ use lab_scenarios::eventually;
 use crate::git::rename;
 use crate::grants::show;
 use crate::rights::{ensure_closed, ensure_readable, is_refused, secret, through};
-use crate::trials::{limit_cat, with_three};
+use crate::trials::with_three;
 use crate::withdrawn::CAT;
 use crate::world::{Setup, WEIGHTS, World};
 
@@ -111,7 +111,11 @@ async fn a_later_token_is_tried_on_what_has_switched_since_the_first() -> Result
         ensure!(
             !is_renamed || rename(world.model("lab/c").client(), "lab/c", "lab/d").await == 200
         );
-        let _limit = limit_cat(&liar);
+        // It is for the first two alone, and so not for a new one either.
+        let is_another = |_: &_, path: &str| {
+            path.contains("/lab/") && !path.contains("/lab/a") && !path.contains("/lab/b")
+        };
+        let _limit = liar.tell(Lie::demoted(CAT, "hf_reader").only(is_another));
         let model = through(&world, CAT, "lab/new");
         let is_known = async || {
             let outcome = model.create(true).await;

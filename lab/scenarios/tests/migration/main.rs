@@ -1,5 +1,6 @@
 //! Live migration, on real processes. Gates hold them between the steps of the protocol.
 
+mod appeals;
 mod attachment;
 mod backwards;
 mod blocks;
@@ -58,6 +59,7 @@ mod pushing;
 mod quiet_seals;
 mod random_renames;
 mod ranges;
+mod rate_limits;
 mod readings;
 mod real_hub;
 mod rehearsal;
@@ -72,6 +74,7 @@ mod resuming;
 mod reused_names;
 mod rights;
 mod salvage;
+mod same_rights;
 mod second_tries;
 mod shadowed;
 mod short_listings;

@@ -119,13 +119,14 @@ async fn a_pass_ends_when_its_repository_is_gated_on_the_hub_before_the_start() 
 }
 
 #[tokio::test]
-async fn a_token_that_was_made_before_its_user_had_repositories_on_the_hub_works_in_them()
--> Result<()> {
+async fn a_plain_token_acts_for_its_namesake_on_the_hub_only_on_the_operators_word() -> Result<()> {
     let world = World::with(Setup { legacy: &["--user=dan:hf_dan"], ..Setup::default() }).await?;
     let dan = world.gateway.operator.create_token("dan").await?;
     let direct = Client::new(&world.legacy.url).token("hf_dan").model("dan/later");
     direct.create(true).await?;
     let model = through(&world, &dan, "dan/later");
+    ensure!(is_refused(model.refs().await) && is_refused(model.delete().await));
+    world.gateway.operator.run(&["token", "create", "dan", "--same-accounts"]).await?;
     model.push(Protocol::WholeFile, "main", WEIGHTS, weights(0)).await?;
     world.switch_all().await?;
     ensure_readable(&model).await
@@ -171,18 +172,18 @@ async fn a_limit_that_shows_only_later_is_remembered_after_the_switch() -> Resul
 }
 
 #[tokio::test]
-async fn a_token_that_the_hub_calls_fine_grained_has_no_rights_after_the_switch() -> Result<()> {
+async fn a_token_that_the_hub_calls_fine_grained_has_no_rights_without_the_hub() -> Result<()> {
     let legacy = &["--user=ada:hf_fine"];
-    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    let (mut world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
     secret(&world, "ada/one").await?;
     world.switch_all().await?;
     let _fine = liar.tell(Lie::edit(
         |_, path| path == "/api/whoami-v2",
         |it| it["auth"] = json!({ "accessToken": { "role": "fineGrained" } }),
     ));
-    ensure_closed(&through(&world, "hf_fine", "ada/one")).await?;
     ensure!(is_refused(through(&world, "hf_fine", "ada/new").create(true).await));
-    Ok(())
+    ensure!(world.turn_off().await?.concat().contains(&crate::grants::id_of("hf_fine")));
+    ensure_closed(&through(&world, "hf_fine", "ada/one")).await
 }
 
 #[tokio::test]

@@ -100,6 +100,7 @@ async fn a_restore_brings_it_back_only_if_the_hub_has_relented() -> Result<()> {
         world.turn_off().await?;
         restore(&mut world).await?;
         ensure_readable(&world.model("lab/e")).await?;
+        until_he_writes(&world, &["lab/a", "cat/here"]).await?;
         let model = through(&world, CAT, "lab/e");
         if has_relented { ensure_readable(&model).await? } else { ensure_closed(&model).await? }
     }
@@ -107,21 +108,23 @@ async fn a_restore_brings_it_back_only_if_the_hub_has_relented() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_token_that_is_refused_in_most_of_them_has_a_limit_of_its_own() -> Result<()> {
+async fn a_token_that_is_narrowed_to_most_of_them_loses_what_was_made_here() -> Result<()> {
     let (world, liar) = with_five().await?;
-    let _taken = take(&liar, "cde", BOB);
+    let model = through(&world, CAT, "lab/here");
+    model.create(true).await?;
+    let is_left =
+        |path: &str| ["a", "b", "c", "d"].iter().any(|it| path.contains(&format!("/lab/{it}")));
+    let _narrowed = liar
+        .tell(Lie::demoted(CAT, BOB).only(move |_, path| path.contains("/lab/") && !is_left(path)));
     until_refused(&world, "lab/e").await?;
-    let model = through(&world, CAT, "cat/here");
-    let is_known = async || {
-        let outcome = write_note(&model, "mine").await;
-        ensure!(outcome.is_err(), "he writes in what was made here");
-        Ok(is_refused(outcome))
-    };
-    eventually("its limit is known", is_known).await
+    for model in [model, through(&world, CAT, "cat/here")] {
+        ensure!(is_refused(write_note(&model, "mine").await), "he writes in what was made here");
+    }
+    until_he_writes(&world, &["lab/a", "lab/d"]).await
 }
 
 #[tokio::test]
-async fn the_repositories_that_have_not_switched_count_towards_most() -> Result<()> {
+async fn a_member_who_loses_most_of_what_has_switched_keeps_the_rest() -> Result<()> {
     let (world, liar) = with_five().await?;
     for name in 'f'..='j' {
         secret(&world, &format!("lab/{name}")).await?;

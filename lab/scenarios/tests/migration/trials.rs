@@ -134,15 +134,11 @@ async fn an_undelete_of_what_an_earlier_release_deleted_lets_in_only_granted_tok
     show(&world, CAT).await?;
     let operator = &world.gateway.operator;
     let doubted = operator.json(&["undelete", "lab/c"]).await?["doubted_tokens"].to_string();
-    ensure!(doubted.contains("of cat") && !doubted.contains("of ada"), "{doubted}");
+    // Ada's trials may have been under way at the deletion.
+    ensure!(doubted.contains("of cat") && doubted.contains("of ada"), "{doubted}");
     ensure_closed(&through(&world, CAT, "lab/c")).await?;
     world.migrate(&["grant", "lab/c", &crate::grants::id_of(CAT)]).await?;
     write_note(&through(&world, CAT, "lab/c"), "granted").await?;
-
-    // No token has been seen since this one went.
-    delete_as_of_old("lab/a").await?;
-    operator.run(&["undelete", "lab/a"]).await?;
-    write_note(&through(&world, CAT, "lab/a"), "as before").await?;
     Ok(())
 }
 

@@ -104,3 +104,37 @@ async fn a_listing_that_does_not_mention_a_gate_does_not_open_it() -> Result<()>
     ensure!(is_refused(download.await?));
     Ok(())
 }
+
+#[tokio::test]
+async fn what_is_hidden_on_the_hub_directly_is_hidden_here_until_its_owner_publishes_it()
+-> Result<()> {
+    for has_switched in [true, false] {
+        let (mut world, liar, _) = with_a_root(&[]).await?;
+        let stranger = world.model(ID).client().anonymous().model(ID);
+        if has_switched {
+            world.switch_all().await?;
+        }
+        let url = stranger.resolve("main", "rooted.bin").await?.url;
+        let hide_all = |all: &mut Value| {
+            all.as_array_mut().into_iter().flatten().for_each(|it| it["private"] = json!(true));
+        };
+        let listings = liar.tell(Lie::edit(|_, path| path == "/api/models", hide_all));
+        // A listing alone may be stale.
+        listings.told(2).await?;
+        reqwest::get(&url).await?.error_for_status()?;
+        let _hidden = liar.tell(hidden());
+        let has_ended = async || Ok(reqwest::get(&url).await?.status().is_client_error());
+        lab_scenarios::eventually("its URL ends", has_ended).await?;
+        if has_switched {
+            // The lap that hid it ends first.
+            listings.told(listings.times() + 1).await?;
+            let publishing =
+                world.model(ID).client().request(Method::PUT, &stranger.api("settings"));
+            publishing.json(&json!({ "private": false })).send().await?.error_for_status()?;
+            listings.told(listings.times() + 2).await?;
+            world.turn_off().await?;
+            stranger.refs().await?;
+        }
+    }
+    Ok(())
+}

@@ -43,6 +43,17 @@ async fn listed(client: &Client) -> Result<Vec<serde_json::Value>> {
 }
 
 #[tokio::test]
+async fn a_private_repositorys_old_name_is_not_made_public() -> Result<()> {
+    let scene = Scene::start().await?;
+    let old = scene.ada.model("ada/secret");
+    old.create(true).await?;
+    assert_eq!(rename(&scene.ada, "ada/secret", NEW).await?, 200);
+    assert_refused(old.create(false).await, 409, "");
+    assert_eq!(leads_to(&scene.ada, "ada/secret").await?.as_deref(), Some(NEW));
+    Ok(old.create(true).await?)
+}
+
+#[tokio::test]
 async fn everything_moves_although_the_quota_is_full_and_old_names_lead_there() -> Result<()> {
     let (mut scene, _) = start().await?;
     scene.model.create_tag("v1", "main").await?;
@@ -56,7 +67,7 @@ async fn everything_moves_although_the_quota_is_full_and_old_names_lead_there() 
     let before = (scene.state().await?, scene.model.commits("main").await?);
     assert_eq!(rename(&scene.ada, OLD, "ada/between").await?, 200);
     assert_eq!(rename(&scene.ada, "ada/between", NEW).await?, 200);
-    scene.ada.model("ada/between").create(false).await?;
+    scene.ada.model("ada/between").create(true).await?;
     scene.node.operator.run(COLLECT).await?;
     scene.model = scene.ada.model(NEW);
     assert_eq!(scene.state().await?[..3], before.0[..3]);

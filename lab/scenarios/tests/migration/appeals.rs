@@ -1,0 +1,287 @@
+//! Where a token's record says no, the legacy hub is asked, and about a repository that it lacks, in a stand-in.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use axum::response::IntoResponse;
+use lab_cluster::{LEGACY_TOKEN, Lie};
+use lab_driver::Client;
+use lab_scenarios::eventually;
+use reqwest::{Method, StatusCode};
+use serde_json::json;
+
+use crate::attachment::restart_with;
+use crate::front::Asked;
+use crate::grants::{id_of, show};
+use crate::rights::{
+    SHORT_MEMORY, ensure_closed, ensure_readable, import, is_refused, secret, through,
+};
+use crate::trials::with_three;
+use crate::withdrawn::{CAT, is_whoami};
+use crate::world::{ADA, BOB, Setup, World, ensure_refused, texts, write_note};
+
+async fn listed(url: &str, token: &str) -> Result<Vec<String>> {
+    Ok(texts(&Client::new(url).token(token).list("/api/models").await?.into(), "id"))
+}
+
+#[tokio::test]
+async fn a_guest_and_a_narrow_token_that_come_after_the_switch_work_and_keep_the_hub_on()
+-> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--narrow-tokens=hf_cat:lab/a", "--guests=bob:lab/b"];
+    let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
+    for id in ["lab/a", "lab/b"] {
+        secret(&world, id).await?;
+    }
+    world.switch_all().await?;
+    for (token, own, other) in [(CAT, "lab/a", "lab/b"), (BOB, "lab/b", "lab/a")] {
+        show(&world, token).await?;
+        ensure_readable(&through(&world, token, own)).await?;
+        ensure_closed(&through(&world, token, other)).await?;
+        assert_eq!(listed(&world.gateway.url, token).await?, [own]);
+    }
+    write_note(&through(&world, CAT, "lab/a"), "mine").await?;
+    ensure!(is_refused(write_note(&through(&world, BOB, "lab/b"), "mine").await), "a guest writes");
+
+    ensure_refused(
+        world.migrate(&["verify"]).await,
+        &["unknown-rights", &id_of(CAT), &id_of(BOB)],
+    )?;
+    import(&world, "hf_cat cat lab", &["--only=lab/a"]).await?;
+    world.migrate(&["waive", "lab/b", "unknown-rights"]).await?;
+    world.turn_off().await?;
+    ensure_readable(&through(&world, CAT, "lab/a")).await?;
+    ensure_closed(&through(&world, BOB, "lab/b")).await
+}
+
+#[tokio::test]
+async fn the_hubs_yes_opens_neither_what_was_hidden_here_nor_another_incarnation() -> Result<()> {
+    let world =
+        World::with(Setup { legacy: &["--guests=bob:lab/remade"], ..Setup::default() }).await?;
+    let hidden = world.old_model("lab/hidden").await?;
+    secret(&world, "lab/remade").await?;
+    world.switch_all().await?;
+    let hiding = hidden.client().request(Method::PUT, &hidden.api("settings"));
+    hiding.json(&json!({ "private": true })).send().await?.error_for_status()?;
+    world.direct("lab/remade").delete().await?;
+    secret(&world, "lab/remade").await?;
+    for id in ["lab/hidden", "lab/remade"] {
+        ensure_closed(&through(&world, BOB, id)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stranger_who_may_upload_for_pull_requests_sends_no_chunks_and_commits_nothing()
+-> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    world.old_model("ada/open").await?;
+    let is_an_upload = |_: &_, path: &str| {
+        path.contains("/ada/open") && (path.contains("/preupload/") || path.ends_with("/batch"))
+    };
+    let _anybody = liar.tell(Lie::demoted(BOB, ADA).only(is_an_upload));
+    let model = through(&world, BOB, "ada/open");
+    for has_switched in [false, true] {
+        if has_switched {
+            world.switch_all().await?;
+        }
+        ensure!(
+            is_refused(model.client().get(&model.api("xet-write-token/main")).await),
+            "he may send chunks"
+        );
+        ensure!(is_refused(write_note(&model, "mine").await), "he may commit");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reading_member_makes_her_first_repository_after_the_start_and_without_the_hub()
+-> Result<()> {
+    for has_hub in [true, false] {
+        let legacy = &[
+            "--user=cat:hf_cat:lab",
+            "--reading-members=cat:lab",
+            "--user=dan:hf_reader:lab",
+            "--read-only-tokens=hf_reader",
+        ];
+        let mut world = World::with(Setup { legacy, ..Setup::default() }).await?;
+        secret(&world, "lab/one").await?;
+        show(&world, CAT).await?;
+        show(&world, "hf_reader").await?;
+        world.switch_all().await?;
+        if !has_hub {
+            world.turn_off().await?;
+        }
+        let own = through(&world, CAT, "cat/first");
+        own.create(true).await?;
+        write_note(&own, "mine").await?;
+        ensure!(is_refused(through(&world, CAT, "lab/two").create(true).await));
+        ensure!(is_refused(through(&world, "hf_reader", "dan/first").create(true).await));
+        if has_hub {
+            assert_eq!(listed(&world.gateway.url, CAT).await?, ["lab/one", "cat/first"]);
+            // Only the stand-in that a right rests on is left.
+            assert_eq!(listed(&world.legacy.url, LEGACY_TOKEN).await?.len(), 2);
+            world.turn_off().await?;
+            write_note(&own, "still").await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_writer_whose_repositories_are_all_archived_makes_another() -> Result<()> {
+    let setup = Setup { legacy: &["--user=cat:hf_cat"], ..Setup::default() };
+    let answer =
+        |asked: Asked| async {
+            let is_an_upload = String::from_utf8_lossy(&asked.body).contains("\"upload\"");
+            match is_an_upload && asked.path().starts_with("/cat/old.git/") {
+                true => Ok((StatusCode::FORBIDDEN, axum::Json(json!({ "error": "archived" })))
+                    .into_response()),
+                false => asked.forward().await,
+            }
+        };
+    let (world, _front) = World::with_front(setup, answer).await?;
+    secret(&world, "ada/live").await?;
+    Client::new(&world.legacy.url).token(CAT).model("cat/old").create(true).await?;
+    show(&world, CAT).await?;
+    world.migrate(&["waive", "cat/old", "closed"]).await?;
+    world.switch_all().await?;
+    Ok(through(&world, CAT, "cat/new").create(true).await?)
+}
+
+#[tokio::test]
+async fn a_released_hub_that_takes_no_uploads_takes_no_rights() -> Result<()> {
+    for spares_the_operator in [true, false] {
+        let closed = std::sync::Arc::new(std::sync::OnceLock::new());
+        let is_closed = closed.clone();
+        let answer = move |asked: Asked| {
+            let is_spared = spares_the_operator
+                && asked.has("authorization", &format!("Bearer {LEGACY_TOKEN}"));
+            let is_refused = is_closed.get().is_some()
+                && !is_spared
+                && String::from_utf8_lossy(&asked.body).contains("\"upload\"");
+            async move {
+                match is_refused {
+                    true => Ok((StatusCode::FORBIDDEN, axum::Json(json!({ "error": "moved" })))
+                        .into_response()),
+                    false => asked.forward().await,
+                }
+            }
+        };
+        let setup = Setup { legacy: &["--user=cat:hf_cat:lab"], nodes: SHORT_MEMORY, bug: None };
+        let (mut world, _front) = World::with_front(setup, answer).await?;
+        secret(&world, "lab/one").await?;
+        secret(&world, "ada/own").await?;
+        show(&world, CAT).await?;
+        world.switch_all().await?;
+        world.migrate(&["verify"]).await?;
+        closed.get_or_init(|| ());
+        for token in [ADA, CAT] {
+            let words = format!("which keeps its rights token={}", id_of(token));
+            let is_examined = async || {
+                write_note(
+                    &through(&world, token, "lab/one"),
+                    &format!("{:?}", std::time::Instant::now()),
+                )
+                .await?;
+                Ok(world.gateway.process.log().contains(&words))
+            };
+            eventually("it has been examined", is_examined).await?;
+        }
+        restart_with(&mut world.gateway, None).await?;
+        for token in [ADA, CAT] {
+            write_note(&through(&world, token, "lab/one"), token).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_token_that_comes_once_its_refusal_is_gone_stays_out_of_the_copy() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    world.switch_all().await?;
+    world.model("lab/c").duplicate("lab/copy").await?;
+    world.model("lab/c").delete().await?;
+    // As the collector does, once it cannot be undeleted.
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Mark;
+    impl tessera_metadata::Record for Mark {
+        const TABLE: &'static str = "recallable";
+    }
+    let metadata = crate::kept_tokens::metadata_at(&world.gateway).await?;
+    let marks: Vec<_> = futures::TryStreamExt::try_collect(metadata.scan_table::<Mark>()).await?;
+    metadata.delete(&marks[0].0).await?;
+    let _refused = liar.tell(Lie::demoted(CAT, BOB).only(|_, path| path.contains("/lab/c.git")));
+    show(&world, CAT).await?;
+    ensure!(through(&world, CAT, "lab/copy").refs().await.is_err(), "Cat reads the copy");
+    ensure_readable(&through(&world, CAT, "lab/a")).await
+}
+
+#[tokio::test]
+async fn a_token_that_is_shown_once_while_the_hub_cannot_identify_it_outlives_its_gateway()
+-> Result<()> {
+    let (mut world, liar) = with_three().await?;
+    world.old_model("lab/open").await?;
+    let failing = liar.tell(Lie::refuse(is_whoami, 503, "").sparing(LEGACY_TOKEN));
+    through(&world, CAT, "lab/open").resolve("main", crate::world::NOTE).await?;
+    world.gateway.process.kill();
+    failing.end();
+    world.gateway.process.restart().await?;
+    world.switch_all().await?;
+    world.turn_off().await?;
+    ensure_readable(&through(&world, CAT, "lab/a")).await
+}
+
+#[tokio::test]
+async fn a_held_listing_takes_over_the_trials_of_a_gateway_that_has_died() -> Result<()> {
+    let (mut world, liar) = with_three().await?;
+    world.switch_all().await?;
+    world.worker.process.kill();
+    let other = world.another_gateway().await?;
+    let slow =
+        liar.tell(Lie::late(Duration::from_secs(3600)).only(|_, path| path.contains("/lab/c.git")));
+    let metadata = crate::kept_tokens::metadata_at(&world.gateway).await?;
+    show(&world, CAT).await?;
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Round(tessera_runtime::Timestamp);
+    impl tessera_metadata::Record for Round {
+        const TABLE: &'static str = "migration-long-round";
+    }
+    let is_leased =
+        async || Ok(futures::StreamExt::count(metadata.scan_table::<Round>()).await > 0);
+    eventually("the round has its lease", is_leased).await?;
+    world.gateway.process.kill();
+    slow.end();
+    assert_eq!(listed(&other.url, CAT).await?, ["lab/a", "lab/b", "lab/c"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_member_who_was_always_kept_out_of_one_repository_makes_others_after_the_start()
+-> Result<()> {
+    let setup = Setup { legacy: &["--user=cat:hf_cat:lab"], nodes: SHORT_MEMORY, bug: None };
+    let (world, liar) = World::with_liar(setup).await?;
+    for id in ["lab/a", "lab/b"] {
+        secret(&world, id).await?;
+    }
+    let _kept_out = liar.tell(Lie::demoted(CAT, BOB).only(|_, path| path.contains("/lab/b")));
+    show(&world, CAT).await?;
+    world.migrate(&["start", "--no-switch"]).await?;
+    let model = through(&world, CAT, "lab/new");
+    eventually("he makes one", async || Ok(model.create(true).await.is_ok())).await?;
+    ensure_closed(&through(&world, CAT, "lab/b")).await
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_token_for_all_of_an_owners_repositories_reads_those_made_later() {
+    let outcome = async {
+        let legacy = &["--user=ada:hf_narrow", "--narrow-tokens=hf_narrow:ada/one"];
+        let world = World::with(Setup { legacy, ..Setup::default() }).await?;
+        secret(&world, "ada/one").await?;
+        show(&world, "hf_narrow").await?;
+        world.switch_all().await?;
+        world.model("ada/later").create(true).await?;
+        anyhow::Ok(through(&world, "hf_narrow", "ada/later").refs().await)
+    };
+    assert!(is_refused(outcome.await.unwrap()), "known issue");
+}
