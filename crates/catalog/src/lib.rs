@@ -89,7 +89,7 @@ pub use imported::{
 };
 pub use list_changes::ListVersions;
 pub use listed_paths::Digest;
-pub use listed_refs::SinceListing;
+pub use listed_refs::{SeenRefs, SinceListing};
 pub use locate::{Located, Snapshot, XetFile};
 pub use memos::{Board, Subject, Topic};
 pub use name::{Kind, MAX_PATH_BYTES, RefName, RepositoryName, check_path};

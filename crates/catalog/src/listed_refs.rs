@@ -5,6 +5,8 @@
 //! ones from the earlier, and no commit or tag has to write anything for it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::str::FromStr;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,8 @@ use tessera_runtime::{ErrorKind, Reserve};
 use tessera_store::RepositoryId;
 
 use crate::{
-    Catalog, Commit, CommitId, Digest, Error, File, Head, RefName, Result, TagObject, Twin,
+    Catalog, Commit, CommitId, Digest, Error, File, Head, RefName, RepositoryName, Result,
+    TagObject, Twin,
 };
 
 /// So many take 112 kB.
@@ -33,11 +36,39 @@ fn prefix(repository: RepositoryId, token: Digest) -> Key<ListedRefs> {
     repository.key().with(token.0)
 }
 
+/// Where the refs stood as one client began to list, which that client keeps. Another's listing with the same
+/// token replaces the record, but not this.
+#[derive(Clone)]
+pub struct SeenRefs(Vec<(Digest, CommitId)>);
+
+impl SeenRefs {
+    /// So many take 448 bytes of a cookie.
+    const MOST: usize = 8;
+}
+
+impl fmt::Display for SeenRefs {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(name, head)| write!(out, "{}{head}", hex::encode(name.0)))
+    }
+}
+
+impl FromStr for SeenRefs {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let bytes = hex::decode(text).map_err(drop)?;
+        let (refs @ [_, ..], []) = bytes.as_chunks::<28>() else { return Err(()) };
+        let read = |it: &[u8; 28]| Some((Digest(*it.first_chunk()?), CommitId(*it.last_chunk()?)));
+        refs.iter().map(read).collect::<Option<_>>().map(Self).ok_or(())
+    }
+}
+
 /// One purge's search through what came after its token's listing. If a commit overtakes the purge, only
 /// that is left to search.
 #[derive(Clone)]
 pub struct SinceListing {
     pub(crate) token: Digest,
+    seen: Option<SeenRefs>,
     /// Where refs stood at the listing, or at a later search.
     heads: Option<BTreeMap<Digest, CommitId>>,
     /// The commits that those reach. Nothing needs them until a ref has moved.
@@ -47,7 +78,13 @@ pub struct SinceListing {
 impl SinceListing {
     /// A search that has yet to begin.
     pub fn of(token: Digest) -> Self {
-        Self { token, heads: None, commits: None }
+        Self { token, seen: None, heads: None, commits: None }
+    }
+
+    /// The same, for a client that may show where it has `seen` the refs.
+    #[must_use]
+    pub fn showing(self, seen: Option<SeenRefs>) -> Self {
+        Self { seen, ..self }
     }
 
     /// Whose listing it is.
@@ -74,6 +111,14 @@ fn digest(name: Option<&RefName>, head: CommitId) -> Digest {
 
 #[tessera_runtime::boxed]
 impl Catalog {
+    /// What a client may keep of a listing that is about to begin, unless the repository has not switched or has many refs.
+    pub async fn refs_to_hand_out(&self, name: &RepositoryName) -> Result<Option<SeenRefs>> {
+        let found = self.lookup(name).await?;
+        let Some(found) = found.filter(|it| it.authority.is_switched()) else { return Ok(None) };
+        let refs = by_digest(&with_refs(Vec::new(), &self.refs(found.id).await?));
+        Ok((1..=SeenRefs::MOST).contains(&refs.len()).then(|| SeenRefs(Vec::from_iter(refs))))
+    }
+
     /// Records the refs of a listing that the legacy hub has answered, from its first page.
     pub async fn note_legacy_refs(
         &self,
@@ -150,7 +195,14 @@ impl Catalog {
         }
         let (then, has_listed) = match since.heads.take() {
             Some(heads) => (heads, true),
-            None => self.listed_heads(repository, since.token).await?,
+            None => {
+                let (mut heads, has_listed) = self.listed_heads(repository, since.token).await?;
+                if let Some(SeenRefs(own)) = since.seen.as_ref().filter(|_| has_listed) {
+                    heads.retain(|name, head| *name == digest(None, *head));
+                    heads.extend(own.iter().copied());
+                }
+                (heads, has_listed)
+            }
         };
         if !has_listed && !objects.values().any(|is_own| *is_own) {
             return Ok(Vec::new());

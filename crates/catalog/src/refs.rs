@@ -3,10 +3,12 @@
 //! Invariant (fresh): a deleted ref leaves a tombstone, so that a lost attempt to create it cannot
 //! land later and bring it back.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction, Version};
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{CommitPriority, Prunes, RepositoryId, Retired};
@@ -14,8 +16,8 @@ use tessera_store::{CommitPriority, Prunes, RepositoryId, Retired};
 use crate::dropped::MayHaveDropped;
 use crate::outdated::DeletedHead;
 use crate::{
-    Catalog, CommitId, Conventions, Error, FileAdded, MAX_ATTEMPTS, RefName, Repository, Result,
-    TagMessage, TreeId,
+    Catalog, CommitId, Conventions, Error, File, FileAdded, MAX_ATTEMPTS, RefName, Repository,
+    Result, TagMessage, TreeId,
 };
 
 /// A commit, with as much of it as a read needs.
@@ -96,6 +98,23 @@ impl Catalog {
             Ok(record.value.0.map(|head| (RefName::in_key(&key), head, record.version)))
         });
         Ok(live.try_collect().await?)
+    }
+
+    /// The branches whose heads have any of these files.
+    pub async fn branches_with(
+        &self,
+        repository: RepositoryId,
+        files: &BTreeSet<Sha256>,
+    ) -> Result<Vec<String>> {
+        let mut branches = Vec::new();
+        for (name, head) in self.refs(repository).await?.into_iter().filter(|_| !files.is_empty()) {
+            let RefName::Branch(branch) = name else { continue };
+            let (tree, mut has_any) = (self.tree(repository, head.tree), false);
+            let look = |_: &str, file: &File| has_any |= files.contains(&file.sha256);
+            tree.visit_unseen(&mut BTreeSet::new(), usize::MAX, look).await?;
+            branches.extend(has_any.then_some(branch));
+        }
+        Ok(branches)
     }
 
     /// Makes a new branch or tag.

@@ -49,7 +49,7 @@ pub struct Unreadable {
     /// The files that have been purged or deleted since, and are whole.
     revived: Vec<FileId>,
     /// Those of `removed` that a prune took.
-    pub(crate) pruned: HashSet<FileId>,
+    pub pruned: HashSet<FileId>,
     removed_keys: BTreeMap<RepositoryId, Vec<String>>,
     damaged_packs: BTreeSet<Hash>,
     damaged_roots: Vec<Key<Root>>,

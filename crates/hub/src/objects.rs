@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use tessera_accounts::{Access, Caller};
-use tessera_catalog::{Digest, Error as CatalogError, Repository, RepositoryName, check_path};
+use tessera_catalog::{
+    Digest, Error as CatalogError, Repository, RepositoryName, SeenRefs, SinceListing, check_path,
+};
 use tessera_chunking::Sha256;
 use tessera_keyspace::Custody;
 use tessera_runtime::fault;
@@ -116,18 +118,20 @@ impl Hub {
         name: &RepositoryName,
         files: &[Sha256],
     ) -> Result<()> {
-        self.carry_out(self.admit_purge(caller, name, files).await?).await
+        self.carry_out(self.admit_purge(caller, name, files, None).await?).await
     }
 
-    /// The first half of [`Self::purge`], which takes no file.
+    /// The first half of [`Self::purge`], which takes no file. The client may show where it has `seen` the refs.
     pub async fn admit_purge<'a>(
         &self,
         caller: &Caller,
         name: &RepositoryName,
         files: &'a [Sha256],
+        seen: Option<SeenRefs>,
     ) -> Result<Purge<'a>> {
         let repository = self.open_to_purge(caller, name).await?;
-        let searched = self.refuse_if_shared(repository.id, files, token_of(caller)).await;
+        let since = SinceListing::of(token_of(caller)).showing(seen);
+        let searched = self.refuse_if_shared(repository.id, files, since).await;
         let searched = self.explain_by_deletion(&repository, searched).await?;
         Ok(Purge { repository, files, searched, by: requester(caller) })
     }

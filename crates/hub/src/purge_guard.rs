@@ -51,7 +51,7 @@ impl Hub {
         &self,
         repository: RepositoryId,
         files: &[Sha256],
-        token: Digest,
+        since: SinceListing,
     ) -> Result<Unshared> {
         let mut objects = Sizes::new();
         for batch in files.chunks(ROOTS_AT_ONCE) {
@@ -60,8 +60,7 @@ impl Hub {
                 roots.filter_map(|(it, root)| Some((*it, root.filter(|it| !it.inline)?.size))),
             );
         }
-        self.search_other_paths(repository, objects, SinceListing::of(token), Stage::Untouched)
-            .await
+        self.search_other_paths(repository, objects, since, Stage::Untouched).await
     }
 
     /// Purges objects in which [`Self::refuse_if_shared`] found no shared bytes.

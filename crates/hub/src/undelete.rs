@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
-use tessera_catalog::{Deleted, Error as CatalogError, Pending, Repository, RepositoryName};
+use tessera_catalog::{
+    CommitId, Deleted, Error as CatalogError, Pending, Proposal, Repository, RepositoryName,
+};
 use tessera_chunking::Sha256;
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{
@@ -79,9 +81,40 @@ impl Hub {
                 let root = hold(|| self.store.root(id, sha256)).await?;
                 root.ok_or(StoreError::Unrecoverable { sha256: *sha256 })?;
             }
-            self.revive_all(id, &roots, false).await.map(drop)
+            let kinds = files.iter().zip(hold(|| self.store.purge_kinds(id, files)).await?);
+            let unlisted =
+                kinds.filter(|it| it.1 != Some(PurgeKind::Prune)).map(|it| *it.0).collect();
+            self.revive_all(id, &roots, false).await?;
+            self.move_branches_with(&repository, &unlisted).await
         };
         self.explain_by_deletion(&repository, undelete.await).await
+    }
+
+    /// Gives an empty commit to each branch that has one of these files, since clients keep a commit's list of files.
+    async fn move_branches_with(
+        &self,
+        repository: &Repository,
+        files: &BTreeSet<Sha256>,
+    ) -> Result<()> {
+        let (catalog, id) = (&self.catalog, repository.id);
+        for branch in hold(|| catalog.branches_with(id, files)).await? {
+            let proposal = Proposal {
+                id: CommitId::random(),
+                branch,
+                parent: None,
+                rebase: None,
+                title: "Bring purged files back".to_owned(),
+                message: String::new(),
+                author: "operator".to_owned(),
+                changes: Vec::new(),
+                inline: Default::default(),
+            };
+            match Box::pin(hold(|| catalog.commit(repository, &proposal))).await {
+                Err(Error::Catalog(CatalogError::RevisionNotFound(_))) => {}
+                made => _ = made?,
+            }
+        }
+        Ok(())
     }
 
     /// Which of these files of a repository are blocked.

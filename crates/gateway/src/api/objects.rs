@@ -2,7 +2,8 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::response::Response;
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tessera_catalog::File;
@@ -16,6 +17,8 @@ use super::unsupported_options::UnsupportedOptions;
 use crate::Shared;
 use crate::audit::Audit;
 use crate::body::JsonBody;
+use crate::compat::cookies::set_cookies;
+use crate::compat::listed_refs;
 use crate::error::Result;
 use crate::request::{Asking, Target};
 
@@ -26,10 +29,16 @@ pub(super) async fn list(
     paging: Paging,
 ) -> Result<Response> {
     let limit = paging.limit(1000).await;
+    let mut cookie = None;
+    // Before the listing, so that what comes in between counts as unseen. Only a listing that succeeds hands it out.
+    if paging.cursor().is_none() {
+        let seen = hold(|| gateway.hub.catalog().refs_to_hand_out(&target.name)).await?;
+        cookie = Some(listed_refs::cookie(&target.name, seen));
+    }
     let page =
         hold(|| gateway.hub.lfs_files_to_show(&caller, &target.name, paging.cursor(), limit))
             .await?;
-    Ok(paging
+    let reply = paging
         .reply(page, |file| {
             json!({
                 "fileOid": file.sha256,
@@ -40,7 +49,8 @@ pub(super) async fn list(
                 "pushedAt": known_date(file.pushed_at),
             })
         })
-        .await)
+        .await;
+    Ok((set_cookies(cookie), reply).into_response())
 }
 
 #[derive(Deserialize)]
@@ -61,6 +71,7 @@ pub(super) async fn purge(
     Asking(caller): Asking,
     target: Target,
     audit: Audit,
+    headers: HeaderMap,
     JsonBody(request): JsonBody<Purge>,
 ) -> Result<Json<Value>> {
     const FILES_PER_ENTRY: usize = 1000;
@@ -70,7 +81,7 @@ pub(super) async fn purge(
     files.dedup();
     let subject = |files| json!({ "repository": name.to_string(), "files": files });
     let subjects: Vec<_> = files.chunks(FILES_PER_ENTRY).map(subject).collect();
-    let admission = hub.admit_purge(&caller, name, &files);
+    let admission = hub.admit_purge(&caller, name, &files, listed_refs::last(&headers, name));
     audit.record_steps(&caller, admission, subjects, |purge| hub.carry_out(purge)).await?;
     Ok(Json(json!({})))
 }

@@ -9,6 +9,7 @@
 //! | `head_memo.rs` | records what a HEAD named, for a GET that has lost its cookies |
 //! | `open_files.rs` | refuses a read by `HfFileSystem` that would go on in another version |
 //! | `listed_folders.rs` | finds the size that a listing has shown for such a file |
+//! | `listed_refs.rs` | lets a purge be judged by its own process's listing |
 //! | `preuploads.rs` | lets a commit show that it was prepared anew, and so is no second try |
 //! | `self_copies.rs` | refuses a folder's deletion that has lost the copy of one of its files |
 //! | `repeated_writes.rs` | refuses a deletion or a setting that a proxy sends twice |
@@ -25,6 +26,7 @@ pub(crate) mod decoded_slashes;
 pub(crate) mod head_memo;
 mod late_answers;
 pub(crate) mod listed_folders;
+pub(crate) mod listed_refs;
 pub(crate) mod long_names;
 pub(crate) mod open_files;
 pub(crate) mod preuploads;

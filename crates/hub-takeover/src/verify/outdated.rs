@@ -1,7 +1,7 @@
 //! Withdraws a verdict of `verify` that was given at an earlier format level, or while a repository was deleted.
 //!
 //! Invariant (kept): such a verdict ends once the legacy hub is seen to be on, since that may have what the
-//! round did not look for. While the hub is silent it stands, because the operator may have
+//! round did not look for. While the hub is silent or refuses the operator it stands, because the operator may have
 //! acted on it, and no round could pass again.
 
 use std::time::Duration;
@@ -59,7 +59,7 @@ impl Migration {
             return Ok(false);
         }
         let has_missed_it = |control: &Control| control.verified.is_some_and(|at| at >= deleted.at);
-        if has_missed_it(&control) && self.availability.is_silent(PATIENCE).await {
+        if has_missed_it(&control) && self.can_pass_no_round().await? {
             return Ok(true);
         }
         // Any change also makes a round that is just ending look again.
@@ -72,12 +72,17 @@ impl Migration {
         Ok(has_missed_it(&control))
     }
 
+    async fn can_pass_no_round(&self) -> Result<bool> {
+        Ok(self.availability.is_silent(PATIENCE).await
+            || self.verifier.operator_token.refusals.forgets_operator().await?)
+    }
+
     async fn try_to_withdraw(&self) -> Result<bool> {
         self.metadata.require_format(FormatLevel::NEWEST).await?;
         if !self.orders.current().await?.has_outdated_verdict() {
             return Ok(true);
         }
-        if self.availability.is_silent(PATIENCE).await {
+        if self.can_pass_no_round().await? {
             sleep(PATIENCE).await;
             return Ok(false);
         }

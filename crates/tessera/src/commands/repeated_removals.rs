@@ -9,7 +9,7 @@ use tessera_catalog::{Catalog, RepositoryName};
 use tessera_collector::{Forgotten, Unreadable};
 use tessera_hub_takeover::RestoredCopies;
 use tessera_runtime::{ErrorKind, Timestamp};
-use tessera_store::{PurgeKind, Removal, Removed, RepositoryId, Store};
+use tessera_store::{FileId, PurgeKind, Removal, Removed, RepositoryId, Store};
 
 const FILES_PER_AUDIT_ENTRY: usize = 1000;
 
@@ -93,9 +93,10 @@ pub(super) async fn repeat(
         };
         let ours = ours.filter(|it| it.authority.is_switched());
         let files = [&one.purged[..], &one.pruned].concat();
+        let swept = ours.as_ref().and_then(|it| found.removed.get(&it.id)).into_iter().flatten();
+        let swept = BTreeSet::from_iter(swept.copied());
         if let Some(ours) = &ours {
-            let mut whole = BTreeSet::from_iter(files.iter().copied());
-            found.removed.get(&ours.id).into_iter().flatten().for_each(|it| _ = whole.remove(it));
+            let whole = files.iter().copied().filter(|it| !swept.contains(it));
             store.keep_remains(ours.id, &Vec::from_iter(whole)).await?;
             store.purge_as(ours.id, &one.pruned, PurgeKind::Prune).await?;
             store.purge_unless_stored(ours.id, &one.unrecorded).await?;
@@ -114,12 +115,21 @@ pub(super) async fn repeat(
                 copies.delete(one.outlives_on_the_hub).await?;
             }
             if let Some(ours) = &ours {
+                // Without tombstones, these would keep it from being undeleted.
+                let is_pruned =
+                    |&sha256: &_| found.pruned.contains(&FileId { repository: ours.id, sha256 });
+                let pruned = Vec::from_iter(swept.iter().copied().filter(is_pruned));
+                store.purge_as(ours.id, &pruned, PurgeKind::Prune).await?;
                 catalog.reuse_old_name(&ours.name).await?;
                 catalog.delete(ours).await?;
             }
         }
         let can_be_undone = match &ours {
-            Some(ours) if one.is_deleted => catalog.may_come_back(ours.id).await?,
+            Some(ours) if one.is_deleted => {
+                let roots = store.roots(ours.id, &Vec::from_iter(swept)).await?;
+                roots.iter().all(Option::is_none) && catalog.may_come_back(ours.id).await?
+            }
+            Some(_) if files.iter().all(|it| swept.contains(it)) => false,
             ours => ours.is_some() || one.undeletable.is_some(),
         };
         beyond_recall.extend((one.removes_anything() && !can_be_undone).then(|| one.name.clone()));
@@ -139,8 +149,9 @@ pub(super) fn way_back(repeated: usize, beyond_recall: &[String]) -> Option<Stri
     match beyond_recall {
         [] => (repeated > 0).then(|| format!("{offer}.")),
         _ => Some(format!(
-            "What was removed again from these cannot be undeleted, since they are buckets or had not \
-             switched in the backup: {names}. To keep it, restore again with --bring-back.{rest}"
+            "What was removed again from these cannot be undeleted, since it has been collected, or they \
+             are buckets or had not switched in the backup: {names}. To keep what is left of it, restore \
+             again with --bring-back.{rest}"
         )),
     }
 }

@@ -183,6 +183,31 @@ async fn a_migration_verifies_with_a_repository_that_was_undeleted() -> Result<(
 }
 
 #[tokio::test]
+async fn a_snapshot_that_was_taken_while_a_file_was_purged_gains_it_after_the_undelete()
+-> Result<()> {
+    const PROGRAM: &str = r#"
+import os
+from huggingface_hub import snapshot_download
+folder = snapshot_download("ada/model", cache_dir=arguments["cache"])
+assert (arguments["path"] in os.listdir(folder)) == arguments["is_there"], os.listdir(folder)
+"#;
+    let site = Site::start().await?;
+    let model = site.model("model").await?;
+    let before = model.commit("main", &[Edit::Inline("config.json", b"{}")]).await?;
+    model.create_branch("without", "main").await?;
+    let sha256 = checkpoints(&model, 1).await?.remove(0).pointer.sha256;
+    let (cache, python) = (tempfile::tempdir()?, RealClient::new(Kind::NEW, &site.user())?);
+    let program = [include_str!("../clients/expect.py"), PROGRAM].concat();
+    let arguments = |is_there| json!({ "user": "ada", "cache": cache.path(), "path": PATH, "is_there": is_there });
+    model.purge(&sha256).await?;
+    python.python(&program, arguments(false)).await?;
+    site.undelete(&[&sha256]).await?;
+    python.python(&program, arguments(true)).await?;
+    assert_eq!(model.info("without").await?["sha"], before);
+    site.check().await
+}
+
+#[tokio::test]
 async fn a_file_is_undeleted_under_its_repositorys_new_name() -> Result<()> {
     let site = Site::start().await?;
     let (old, pointer) = site.model_with("old", &noise(1, MIB)).await?;

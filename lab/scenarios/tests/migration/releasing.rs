@@ -190,3 +190,16 @@ async fn an_undelete_withdraws_a_verdict_that_has_not_compared_its_repository() 
     ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == true);
     crate::world::ensure_file(&early, &direct, crate::world::NOTE, b"direct").await
 }
+
+#[tokio::test]
+async fn a_verdict_stands_while_the_hub_refuses_the_operator() -> Result<()> {
+    let (world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    world.switch_all().await?;
+    model.delete().await?;
+    ensure!(world.migrate(&["verify"]).await?["legacy_can_be_turned_off"] == true);
+    let _revoked = liar.tell(Lie::refuse(|_, _| true, 401, ""));
+    world.gateway.operator.run(&["undelete", ID]).await?;
+    assert_eq!(world.migrate(&["status"]).await?["phase"], "verified");
+    Ok(())
+}

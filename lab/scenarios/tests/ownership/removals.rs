@@ -205,6 +205,31 @@ async fn a_swept_file_whose_removal_is_not_repeated_is_named_as_lost() -> Result
 }
 
 #[tokio::test]
+async fn a_restore_offers_an_undelete_only_if_what_was_collected_does_not_stop_it() -> Result<()> {
+    for is_only_pruned in [true, false] {
+        let (_cell, old, new) = Site::two_on_one_cell().await?;
+        let node = old.start().await?;
+        push(&node, PATH, &bytes()).await?;
+        let backup = old.back_up().await?;
+        push(&node, PATH, &noise(2, 100_000)).await?;
+        if is_only_pruned {
+            node.operator.run(&["prune", "ada/engine", "--keep-last", "1", "--yes"]).await?;
+            node.operator.run(crate::COLLECT).await?;
+        }
+        model_at(&node).delete().await?;
+        if !is_only_pruned {
+            node.operator.run(crate::COLLECT).await?;
+        }
+        drop(node);
+        let said = new.command(&["restore", &backup])?.output().await?;
+        ensure!(said.status.success());
+        assert_eq!(String::from_utf8(said.stderr)?.contains("can bring back"), is_only_pruned);
+        assert_eq!(undelete(&new.start().await?, None).await.is_ok(), is_only_pruned);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_collection_in_a_later_epoch_revives_no_removal_that_was_undone() -> Result<()> {
     let (_cell, old, new) = Site::two_on_one_cell().await?;
     let node = old.start().await?;

@@ -270,18 +270,39 @@ async fn ensure_purged_only_after_a_listing(model: &Repository, sha256: &str) ->
     Ok(model.purge(sha256).await?)
 }
 
+/// Returns how a purge ends whose file another process with its token has committed and listed since.
+async fn purge_beside_another_listing(tags: usize) -> Result<lab_driver::Result<()>> {
+    let scene = Scene::start().await?;
+    let library = lab_driver::Program::Library { hub: (2, 10), xet: None };
+    let [cleaner, other] = [(); 2].map(|()| scene.ada.in_process_of(library).model("ada/engine"));
+    for number in 0..tags {
+        other.create_tag(&format!("v{number}"), "main").await?;
+    }
+    let mut old = Vec::new();
+    for number in 0..3 {
+        old.push(
+            other.push(Protocol::WholeFile, "main", "weights", version(number)).await?.pointer,
+        );
+    }
+    cleaner.large_files().await?;
+    other.commit("main", &[Edit::Large("best", &old[0])]).await?;
+    other.large_files().await?;
+    cleaner.purge(&old[1].sha256).await?;
+    let outcome = cleaner.purge(&old[0].sha256).await;
+    cleaner.large_files().await?;
+    cleaner.purge(&old[0].sha256).await?;
+    Ok(outcome)
+}
+
+#[tokio::test]
+async fn a_purge_is_judged_by_its_own_processs_listing() -> Result<()> {
+    let refusal = purge_beside_another_listing(7).await?.err();
+    assert_eq!(refusal.and_then(|it| it.status()), Some(409));
+    Ok(())
+}
+
 #[tokio::test]
 #[should_panic = "known issue"]
 async fn known_issue_a_shared_token_shares_its_listing() {
-    let purge = async {
-        let scene = Scene::start().await?;
-        let (cleaner, other) = (&scene.model, scene.ada.in_new_process().model("ada/engine"));
-        let old = other.push(Protocol::WholeFile, "main", "weights", version(0)).await?.pointer;
-        other.push(Protocol::WholeFile, "main", "weights", version(1)).await?;
-        cleaner.large_files().await?;
-        other.commit("main", &[Edit::Large("best", &old)]).await?;
-        other.large_files().await?;
-        anyhow::Ok(cleaner.purge(&old.sha256).await)
-    };
-    assert!(purge.await.unwrap().is_err(), "known issue");
+    assert!(purge_beside_another_listing(8).await.unwrap().is_err(), "known issue");
 }
