@@ -18,12 +18,12 @@ what the file has beyond 4 GiB, the last 32 MiB are sent at a byte every two sec
 | 3 MB/s | a gateway that checks every file | 0.36, 2.9 | 111 s, and then 0.1 s |
 | 0.7 MB/s | the same | 0.36, 1.8, 2.9 | All three fail after 113 s |
 
-**Fix.** Every range waits for its file's check, but not in silence (`forward/drip.rs`). Its next bytes are fetched on the side, and sent one every three seconds, or every seven if few are left. The last byte is never sent so.
+**Fix.** Every range waits for its file's check, and for so long a file not in silence (`forward/drip.rs`). Its next bytes are fetched on the side, [twice](resumed_range_keeps_a_wrong_dripped_byte.md), and sent one every three seconds, or every seven if few are left. The last byte is never sent so.
 When the checked bytes come, they must begin with those. Otherwise the reply breaks off, and the file is marked so that nobody resumes it. `models/reading.pml` has the rule.
 
 Three changes keep that affordable. A check of over 256 MiB rests once nobody has waited for 15 s, so a request that hangs up does not cost 200 GB. Checks take turns in three classes of size, so a short file never waits behind a long one. And a reading that waits for its turn is not abandoned.
 
-With a hub that sends 1.5 MB/s in all, the check of that file takes 210 s. `HfFileSystem` of 0.23, 0.36, 1.8 and 2.10 then read its last 64 KiB with no retry, and its last 8 bytes after some. So did `curl -r 0-7`, and hf_xet 1.1 and 1.2 downloaded it.
+With a hub that sends 1.5 MB/s in all, the check of that file takes 210 s. `HfFileSystem` of 0.23, 0.36, 1.8 and 2.10 then read its last 64 KiB with no retry, and its last 8 bytes after some. So did `curl -r 0-7`. Five releases of hf_xet from 1.1 to 1.9, hf_transfer and our own client downloaded it.
 
 **Test.** `no_short_range_of_a_huge_file_is_wrong`, which was expected to fail, and `a_range_keeps_its_client_waiting_during_a_check_and_ends_only_if_it_was_sent_right` in `lab/scenarios/tests/migration/ranges.rs`. The tests in `drip.rs` take hours of virtual time.
 `a_long_check_rests_while_nobody_waits_for_it_and_goes_on_where_it_was` is in `crates/reading/tests/`. The four tests of the first fix now set `--legacy-check-size=256MiB`, and are otherwise unchanged.
@@ -36,4 +36,4 @@ With a hub that sends 1.5 MB/s in all, the check of that file takes 210 s. `HfFi
 - Before `migrate start`, each gateway reads the file for itself. Whoever holds a connection open can have the hub send a whole file.
 - The benchmark still sets the check size, so its figures leave this out. `--unscaled` has it.
 
-**What remains.** The start of a reply that has not ended is unchecked, as in a download of a whole file. A client that keeps those bytes, and resumes with a range that has an end after the file has been mended, is not stopped.
+**What remains.** The start of a reply that has not ended is unchecked, as in a download of a whole file. A client that keeps those bytes, and resumes with a range that has an end, is not stopped if the hub has sent the same wrong bytes twice and right ones later.

@@ -21,9 +21,10 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// After so long, a check can tell how long it will take.
 const TRIAL: Duration = Duration::from_secs(5);
 
+/// A client can wait in silence for the check of a file of up to this size.
+pub const SHORT_CHECK_BYTES: u64 = 256 << 20;
 /// The check of a longer file rests once no pull has waited for it for this long. Otherwise one
 /// request that hangs up would have the hub send 200 GB.
-pub(crate) const SHORT_CHECK_BYTES: u64 = 256 << 20;
 const DESERTED_SECONDS: u32 = 15;
 
 /// A range that is further ahead of the reading is no part of the same download.

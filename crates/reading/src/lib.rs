@@ -38,7 +38,7 @@ use tessera_legacy::{self as legacy, Body};
 use tessera_runtime::Holder;
 use tessera_store::FileId;
 
-pub use crate::answer::{HELD_END_BYTES, REACH_BYTES};
+pub use crate::answer::{HELD_END_BYTES, REACH_BYTES, SHORT_CHECK_BYTES};
 pub use crate::importer::{Importer, Pace};
 pub use crate::parts::first_part;
 pub use crate::readings::{Readings, Reserved};

@@ -19,6 +19,7 @@ use tessera_chunking::Sha256;
 use tessera_hub::upstream::Sending;
 use tessera_hub::{ContentTicket, Error, Hub, Result, hold};
 use tessera_legacy::{self as legacy, Object};
+use tessera_reading::SHORT_CHECK_BYTES;
 use tessera_runtime::Loader;
 use tessera_runtime::phase::{Phase, timed};
 use tessera_store::{FileId, RepositoryId};
@@ -123,7 +124,11 @@ impl Forwarding {
         let body = match is_whole {
             _ if range.is_empty() => return Ok(stream::empty().boxed()),
             true => origin.whole(),
-            false if is_small || failed_hash || !origin.is_always_checked() => {
+            false
+                if object.size <= SHORT_CHECK_BYTES
+                    || failed_hash
+                    || !origin.is_always_checked() =>
+            {
                 origin.part(self.last_parts.clone(), range, sending)
             }
             false => {

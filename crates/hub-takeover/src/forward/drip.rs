@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::future::{BoxFuture, OptionFuture};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tessera_hub::Result;
 use tessera_legacy as legacy;
 use tokio::time::{Instant, sleep_until};
@@ -81,13 +81,22 @@ impl<S: Side> Drip<S> {
                     }
                     let Range { start, end } = self.left;
                     if self.fetch.is_none() && end - start > 1 {
-                        let next = self.side.fetch(start..(end - 1).min(start + FETCHED_BYTES));
-                        self.fetch = Some(next.try_collect().boxed());
+                        self.fetch = Some(self.fetch_twice(start..(end - 1).min(start + FETCHED_BYTES)));
                     }
                     due = Instant::now() + PAUSE;
                 }
             }
         }
+    }
+
+    /// Some clients resume a broken range by themselves, and keep what they have. So one bad transfer must give them nothing.
+    fn fetch_twice(&self, range: Range<u64>) -> BoxFuture<'static, Result<BytesMut>> {
+        let [first, second] = [range.clone(), range].map(|range| self.side.fetch(range));
+        Box::pin(async {
+            let first: BytesMut = first.try_collect().await?;
+            let second: BytesMut = second.try_collect().await?;
+            Ok(if first == second { first } else { BytesMut::new() })
+        })
     }
 
     fn sent(&mut self, piece: Bytes) -> Bytes {
@@ -113,6 +122,7 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicBool, Ordering};
 
+    use futures::FutureExt;
     use tokio::time::{sleep, timeout};
 
     use super::*;
@@ -147,6 +157,25 @@ mod tests {
             got.extend(piece.unwrap());
         }
         assert_eq!(got, Vec::from_iter((7..65_000).map(|at| at as u8)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_byte_of_one_bad_transfer_is_dripped() {
+        /// Its first transfer is bad.
+        struct Flaky(AtomicBool);
+
+        impl Side for Flaky {
+            fn fetch(&self, range: Range<u64>) -> Body {
+                Hub(self.0.swap(false, Ordering::Relaxed).into(), Arc::default()).fetch(range)
+            }
+
+            fn note_spoiled(&self) -> BoxFuture<'_, ()> {
+                panic!("a wrong byte was sent")
+            }
+        }
+        let mut body = without_silence(checked(0..8), 0..8, Flaky(true.into()));
+        assert_eq!(timeout(HOURS / 2, body.next()).await.unwrap().unwrap().unwrap()[..], [0]);
+        assert_eq!(body.try_collect::<BytesMut>().await.unwrap()[..], [1, 2, 3, 4, 5, 6, 7]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,5 +1,7 @@
 //! Parts of a large file that is only on the legacy hub, which has no hash for them.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -46,9 +48,9 @@ impl LargeFile {
 
     /// A second call mends the file.
     fn flip_a_bit(&self) -> Result<()> {
-        let mut stored = std::fs::read(&self.stored)?;
-        stored[FLIPPED] ^= 1;
-        Ok(std::fs::write(&self.stored, stored)?)
+        let (stored, mut byte) = (File::options().read(true).write(true).open(&self.stored)?, [0]);
+        stored.read_exact_at(&mut byte, FLIPPED as u64)?;
+        Ok(stored.write_all_at(&[byte[0] ^ 1], FLIPPED as u64)?)
     }
 
     async fn ensure_range(&self, protocol: Protocol, start: usize, end: usize) -> Result<()> {
@@ -191,7 +193,7 @@ async fn no_short_range_of_a_huge_file_is_wrong() -> Result<()> {
 async fn a_range_keeps_its_client_waiting_during_a_check_and_ends_only_if_it_was_sent_right()
 -> Result<()> {
     let read = async |is_damaged: bool, is_damaged_meanwhile: bool| {
-        let file = LargeFile::start().await?;
+        let file = LargeFile::of(HUGE_SIZE).await?;
         if is_damaged {
             file.flip_a_bit()?;
         }
