@@ -20,3 +20,5 @@ An unknown tool that resumes without `If-Range` sends one request, `Range: bytes
 
 **Cost.** Up to 16 cookies. A process that opens an overwritten file by an old listing, and begins in its middle, is refused once, although the size may be the same. Before 1.0, so is
 [a thread that lists](honest_request_is_refused_once.md), if it read the older version and did not itself list the newer. Not measured.
+
+**A wider refusal was tried, and stops ordinary use.** A proxy refused every range from the middle of a path that had just been overwritten. A new process of 0.36 or 2.10 then could not read the end of that file with `HfFileSystem`, as every reader of Parquet does. Without the proxy it could. The same rule would be needed for `reopened_file_is_cut_off`, whose block even starts the file.

@@ -15,7 +15,7 @@ At first this went back to 0.24. But until 1.8 the library sends all files or no
 `blob_id` that `get_paths_info` and `HfFileSystem` give their users, so it cannot be withheld. Such a commit sends two `paths-info` and then only the deletion. A script that calls `get_paths_info` for
 those two revisions, and then deletes the folder, sends the same, and must have it deleted. We recorded both with release 1.23, and their three requests
 were the same in every byte but those of the random trace id and of the commit's id. So both are refused (`gateway/src/compat/self_copies.rs`): a cookie notes a file that two answers in a row have shown alike, and for ten seconds or until the next commit,
-its folder's deletion gets a 412 unless the commit puts that file too. Moving a folder, in one commit or two, is not refused.
+its folder's deletion, [or its own](rollback_by_file_names_loses_unchanged_files.md), gets a 412 unless the commit puts that file too. Moving a folder, in one commit or two, is not refused.
 
 **What remains.** The cookie notes one file, of a sample of 16. So the copy is still lost if other files of the commit hide it, if another thread's answer comes in between, or if its source is another path with the same bytes. The file stays in the history.
 

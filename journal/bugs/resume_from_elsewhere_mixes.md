@@ -17,3 +17,8 @@ the switch.
 **Cost.** The first resume of an unchanged path reads every commit of the branch, and before the switch each of those is a request to the
 legacy hub. A node makes at most 16 such reads at once, and remembers the answer for that commit. An honest `curl -r N-` is now refused on
 every path that was overwritten. Not measured.
+
+**Both ways out were looked at again.** To refuse every open range without a validator would also cover a version that Tessera never saw at that path. In a proxy, that refused `curl -C -` of a file that had never changed, which is the one resume that works today.
+
+To serve the honest resume, a gateway must know which version the partial file holds, and the request has only an offset. A record of what that token or address last began does not say: another process may have begun it, [as a test showed](resume_after_a_restore_trusts_a_strangers_start.md).
+Nor can a reply make the tools start again: after a 200, curl fails and wget appends. The same holds for `old_library_cannot_resume`, whose memo of a HEAD is shared by all processes with its token.

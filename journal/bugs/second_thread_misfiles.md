@@ -17,3 +17,5 @@ The second HEAD is the same request whether Xet is on or off. Name a commit, or 
 **Cost.** None.
 
 **Narrowed since.** It remains before 1.8 for a file of over 16 MiB. [Withholding Xet's headers there too](../xet-on-branches.md) caches files with holes, and [no guard can prevent that](../xet-on-branches.md#why-that-patch-can-have-no-guard).
+
+**The last design was tried, and stops ordinary use.** A proxy served no GET after HEADs of two versions. Release 0.36 without Xet then could not download a file, upload its next version and download that. Without the proxy it could.

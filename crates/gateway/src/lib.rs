@@ -126,13 +126,14 @@ pub fn router(hub: Hub, settings: Settings) -> Router {
 async fn around_routes(
     State(gateway): State<Shared>,
     route: MatchedPath,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
-    if let Some(id) = repeated_writes::id_of(request.method(), request.uri(), request.headers())
-        && let Err(refusal) = Box::pin(repeated_writes::begin_once(&gateway.hub, id)).await
-    {
-        return refusal.into_response();
+    if repeated_writes::has_own_id(&request) {
+        request = match Box::pin(repeated_writes::begin_once(&gateway.hub, request)).await {
+            Ok(request) => request,
+            Err(refusal) => return refusal.into_response(),
+        };
     }
     let needs_cookie = route.as_str().starts_with("/api/") && lacks_cookies(request.headers());
     let state = State(gateway.clone());

@@ -105,7 +105,7 @@ pub(super) async fn commit(
     let mut body = Incoming::new(body);
     let draft = take_commit(&gateway, &caller, &target, &query, Lines::new(&mut body)).await;
     let (hub, mut draft) = (&gateway.hub, draft?);
-    self_copies::check(&headers, &target, &draft.proposal.changes)?;
+    self_copies::check(&headers, &target, &draft.proposal)?;
     audit.attach_to(&mut draft);
     // The catalog makes a proposal once, whatever has become of its branch since.
     if let Some(push) = headers.get("x-tessera-push") {
@@ -128,7 +128,7 @@ pub(super) async fn commit(
     let url = format!("{}/commit/{id}", urls.of(&target.name));
     let id = id.to_string();
     let reply = json!({ "success": true, "commitOid": id, "commitUrl": url, "hookOutput": "" });
-    Ok((set_cookies(self_copies::forget(&headers, &target)), Json(reply)))
+    Ok((set_cookies(self_copies::forget(&headers)), Json(reply)))
 }
 
 async fn take_commit(

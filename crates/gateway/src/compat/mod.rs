@@ -11,7 +11,7 @@
 //! | `listed_folders.rs` | finds the size that a listing has shown for such a file |
 //! | `listed_refs.rs` | lets a purge be judged by its own process's listing |
 //! | `preuploads.rs` | lets a commit show that it was prepared anew, and so is no second try |
-//! | `self_copies.rs` | refuses a folder's deletion that has lost the copy of one of its files |
+//! | `self_copies.rs` | refuses a deletion whose commit has lost the copy of that file |
 //! | `repeated_writes.rs` | refuses a deletion or a setting that a proxy sends twice |
 //! | `long_names.rs` | refuses a download that would cache a branch as a commit |
 //! | `cookies.rs`, `cookie_slot.rs` | read and write the cookies that those checks use |

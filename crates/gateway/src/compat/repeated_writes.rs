@@ -5,49 +5,62 @@
 
 use std::time::Duration;
 
+use axum::body::HttpBody;
+use axum::extract::Request;
 use axum::http::header::AUTHORIZATION;
-use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::http::{HeaderValue, Method, StatusCode};
 use tessera_catalog::{Subject, Topic};
 use tessera_chunking::Sha256;
+use tessera_http::Incoming;
 use tessera_hub::Hub;
 use tokio::time::timeout;
 
 use super::client::Client;
 use crate::error::{Error, Result};
 
+const ID: &str = "x-amzn-trace-id";
 const PATIENCE: Duration = Duration::from_secs(2);
+/// It names a repository or a setting.
+const LONGEST_BODY_BYTES: u16 = 4096;
 
-/// What tells a request from all others, if it is one that must not be repeated.
-pub(crate) fn id_of(method: &Method, uri: &Uri, headers: &HeaderMap) -> Option<Sha256> {
-    if !matches!(*method, Method::PUT | Method::DELETE)
-        || !uri.path().starts_with("/api/")
-        || Client::of(headers) != Some(Client::Library)
-    {
-        return None;
-    }
-    // The library copies an id that its user has chosen, which may serve for many requests.
-    let id =
-        headers.get("x-amzn-trace-id").filter(|id| Some(*id) != headers.get("x-request-id"))?;
-    let token = headers.get(AUTHORIZATION)?;
-    Some(Sha256::of(format!("{method} {uri} {id:?} {token:?}").as_bytes()))
+/// Whether it is a request that must not be repeated, and has an id that the library has made up for it.
+pub(crate) fn has_own_id(request: &Request) -> bool {
+    let headers = request.headers();
+    // The library keeps or copies an id that its user has chosen, which may serve for many requests.
+    let is_own = |id: &HeaderValue| {
+        id.as_bytes().split(|it| *it == b'-').map(<[u8]>::len).eq([8, 4, 4, 4, 12])
+            && Some(id) != headers.get("x-request-id")
+    };
+    matches!(*request.method(), Method::PUT | Method::DELETE)
+        && request.uri().path().starts_with("/api/")
+        && Client::of(headers) == Some(Client::Library)
+        && headers.contains_key(AUTHORIZATION)
+        && headers.get(ID).is_some_and(is_own)
+        && request.body().size_hint().exact().is_some_and(|it| it <= LONGEST_BODY_BYTES.into())
 }
 
 /// Fails if any gateway has begun this request before.
-pub(crate) async fn begin_once(hub: &Hub, id: Sha256) -> Result<()> {
-    let partition = hub.store().metadata().partition_of(id.as_bytes());
-    let subject = Subject { topic: Topic::Exceptions, partition, name: id };
-    // That partition may be out of reach while the repository's own is not.
+pub(crate) async fn begin_once(hub: &Hub, request: Request) -> Result<Request> {
+    let (head, body) = request.into_parts();
+    let body =
+        Incoming::new(body).whole(LONGEST_BODY_BYTES.into(), "it has stated its length").await?;
+    let (id, token) = (&head.headers[ID], head.headers[AUTHORIZATION].as_bytes());
+    let name =
+        Sha256::of(format!("{} {} {id:?} {token:?} {body:?}", head.method, head.uri).as_bytes());
+    let partition = hub.store().metadata().partition_of(name.as_bytes());
+    let subject = Subject { topic: Topic::Exceptions, partition, name };
     let was_begun = async {
         match hub.catalog().memo(subject).await? {
             Some(_) => Ok(true),
             None => hub.catalog().leave_memo(subject, Some(1)).await.map(|_| false),
         }
     };
+    // That partition may be out of reach while the repository's own is not.
     match timeout(PATIENCE, was_begun).await {
         Ok(Ok(true)) => Err(Error::new(
             StatusCode::SERVICE_UNAVAILABLE,
             "a proxy has repeated this request, which may already have taken effect: look before you try again",
         )),
-        _ => Ok(()),
+        _ => Ok(Request::from_parts(head, body.into())),
     }
 }

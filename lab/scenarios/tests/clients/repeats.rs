@@ -81,11 +81,12 @@ async fn a_replaced_folder_keeps_a_file_that_is_copied_onto_itself() -> Result<(
 Copy = hub.CommitOperationCopy
 first = commit(Add('run/weights.bin', bytes(1000)), Add('run/step.txt', b'1'))
 commit(Add('run/step.txt', b'2'))
-for source in (first, None):
+paths = ('run/weights.bin', 'run/step.txt')
+for deleted, source in ((['run/'], first), (['run/'], None), (paths, first)):
     try:
-        commit(Delete('run/'), *(Copy(it, it, source) for it in ('run/weights.bin', 'run/step.txt')))
+        commit(*map(Delete, deleted), *(Copy(it, it, source) for it in paths))
     except hub.errors.HfHubHTTPError as error:
-        assert 'delete its other files by name' in str(error), error
+        assert 'delete only the files that are to go' in str(error), error
     assert api.file_exists(id, 'run/weights.bin'), 'it was deleted'
 commit(Add('note.txt', b''))
 # A folder can still be moved, in one commit or in two, after a look at its files.
@@ -95,6 +96,16 @@ commit(Copy('old/weights.bin', 'new/weights.bin'))
 hub.HfFileSystem().info(f'{id}/old/weights.bin')
 api.delete_folder('old', id)
 assert api.list_repo_files(id) == ['new/weights.bin', 'note.txt']
+# Or be deleted once another repository or branch has its files.
+api.create_repo(id + '-archive')
+api.create_branch(id, branch='keep')
+archive = lambda: api.copy_files(f'hf://{id}/new/weights.bin', f'hf://{id}-archive/weights.bin')
+keep = lambda: api.create_commit(id, [Copy('new/weights.bin', 'new/weights.bin', 'main')], revision='keep', commit_message='Keep')
+look = lambda: [api.get_paths_info(id, 'new/weights.bin') for _ in range(2)]
+for number, (before, title) in enumerate(((archive, 'Tidy'), (keep, 'Tidy up'), (look, None))):
+    before()
+    api.delete_folder('new', id, commit_message=title)
+    api.create_commit(id, [Copy('new/weights.bin', 'new/weights.bin', 'keep')], commit_message=f'Back {number}')
 ";
     run_in(&RETRYING, &Deployment::embedded().await?, PROGRAM).await
 }
@@ -120,6 +131,10 @@ assert read('later.txt') == b'later'
 for _ in range(2):
     api.delete_repo(id)
     api.create_repo(id)
+# One id may serve a whole job.
+for trace, settings in (('Root=1-2-3', [True, True]), ('123e4567-e89b-42d3-a456-426614174000', [True, False])):
+    for is_private in settings:
+        hub.HfApi(headers={'X-Amzn-Trace-Id': trace}).update_repo_settings(id, private=is_private)
 ";
     run_in(&RETRYING, &Deployment::embedded().await?, PROGRAM).await
 }
