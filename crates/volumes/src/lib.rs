@@ -22,6 +22,7 @@ mod delays;
 mod doubts;
 mod hedge;
 mod link;
+mod lost_zone;
 mod open;
 mod own_machine;
 mod read;

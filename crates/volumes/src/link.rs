@@ -155,7 +155,7 @@ impl Link {
         }
     }
 
-    fn probe(self: &Arc<Self>) {
+    pub(crate) fn probe(self: &Arc<Self>) {
         let mut state = self.state.lock();
         if std::mem::replace(&mut state.is_probing, true) {
             return;

@@ -76,6 +76,7 @@ impl Volumes {
             biased;
             answer = headway::behind(waited_ms, put) => answer,
             () = holder.until_silent(SILENCE) => Err(DiskError::unavailable("it does not answer")),
+            never = self.watch_zone_of(holder) => match never {},
             () = after_its_turn(&queueing, LONGEST_WRITE + sending) => {
                 Err(DiskError::unavailable("it has stalled"))
             }

@@ -141,3 +141,23 @@ async fn reads_stay_with_a_holder_that_has_an_open_connection() {
     }
     assert_eq!(BTreeSet::from_iter(cluster.take_calls("get")).len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_once_for_a_lost_zone_and_one_lost_disk_has_few_others_probed() {
+    for step in [3, 60] {
+        let cluster = Cluster::start(60).await;
+        for (number, (disk, _)) in cluster.machines.iter().enumerate() {
+            let place = move |it: &mut DiskRecord| it.site.zone = (number % 3).to_string();
+            DiskRecord::change(&cluster.metadata, *disk, place).await.unwrap();
+        }
+        let node = cluster.node();
+        (0..60).step_by(step).for_each(|it| cluster.set(it, Fault::Frozen));
+        let mut refusals = 0;
+        for number in 0..40 {
+            refusals += usize::from(put(&node, number).await.is_err());
+        }
+        let probed = BTreeSet::from_iter(cluster.take_calls("describe"));
+        assert!(refusals <= 1, "{refusals}");
+        assert!(step == 3 || probed.len() < 10, "{probed:?}");
+    }
+}
