@@ -24,6 +24,8 @@ pub enum Error {
         "{0:?} cannot name a branch or tag: follow git's rules, and do not imitate a commit id"
     )]
     InvalidRef(String),
+    #[error("git could not show this name beside {0}: choose another, or delete that one")]
+    RefInTheWay(RefName),
     #[error("{path:?} is not a valid path: {reason}")]
     InvalidPath { path: String, reason: &'static str },
     #[error("its bucket keeps the key {key:?} in another repository: commit it to {repository}")]
@@ -109,6 +111,7 @@ impl Error {
             Self::InvalidName(_)
             | Self::ReservedName(_)
             | Self::InvalidRef(_)
+            | Self::RefInTheWay(_)
             | Self::InvalidPath { .. }
             | Self::KeyOfAnother { .. }
             | Self::InvalidId

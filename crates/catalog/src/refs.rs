@@ -4,9 +4,11 @@
 //! land later and bring it back.
 
 use std::collections::BTreeSet;
+use std::future::ready;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tessera_chunking::Sha256;
 use tessera_metadata::{Key, Record, Transaction, Version};
@@ -117,17 +119,18 @@ impl Catalog {
         Ok(branches)
     }
 
-    /// Makes a new branch or tag.
+    /// Makes a new branch or tag, even one that git cannot show.
     pub async fn create_ref(
         &self,
         repository: &Repository,
         name: &RefName,
         head: Head,
     ) -> Result<()> {
-        self.create_ref_with(repository, name, head, "").await
+        name.check()?;
+        self.toggle_ref(repository, name, Some(head), "").await
     }
 
-    /// The same, with a message for a tag.
+    /// The same for a user, with a message for a tag.
     pub async fn create_ref_with(
         &self,
         repository: &Repository,
@@ -136,7 +139,37 @@ impl Catalog {
         message: &str,
     ) -> Result<()> {
         name.check()?;
+        if let Some(other) = self.ref_in_the_way(repository.id, name).await? {
+            return Err(Error::RefInTheWay(other));
+        }
+        fault::gate("ref-before-creation").await;
         self.toggle_ref(repository, name, Some(head), message).await
+    }
+
+    /// A ref beside which git could not keep this new one, as it cannot keep `run/1` beside `run`. One that already
+    /// has such neighbours is in nobody's way, since its users have done without git.
+    async fn ref_in_the_way(&self, id: RepositoryId, new: &RefName) -> Result<Option<RefName>> {
+        let first_inside = async |name: &RefName| {
+            let inside = self.metadata.scan_all(name.key(id).with("/"));
+            let mut live = pin!(inside.try_filter(|(_, it)| ready(it.value.0.is_some())));
+            Result::<_>::Ok(live.try_next().await?.map(|(key, _)| RefName::in_key(&key)))
+        };
+        let full_name = new.to_string();
+        let folders = full_name.match_indices('/').skip(2).map(|(end, _)| &full_name[..end]);
+        let names = Vec::from_iter(folders.chain([&*full_name]).map(RefName::in_git));
+        let keys = Vec::from_iter(names.iter().map(|name| name.key(id)));
+        let (records, inside) =
+            futures::try_join!(self.metadata.get_many(&keys).err_into(), first_inside(new))?;
+        let live = names
+            .into_iter()
+            .zip(records)
+            .filter(|(_, it)| it.as_ref().is_some_and(|it| it.value.0.is_some()));
+        match live.map(|(name, _)| name).next_back() {
+            None => Ok(inside),
+            // It is refused as one that exists.
+            Some(name) if name == *new => Ok(None),
+            Some(outer) => Ok(first_inside(&outer).await?.is_none().then_some(outer)),
+        }
     }
 
     /// Deletes a branch or tag. Its commits stay, and can still be read by their ids until a squash.

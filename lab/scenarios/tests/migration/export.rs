@@ -125,9 +125,14 @@ async fn an_export_names_a_branch_that_git_cannot_hold_and_does_not_delete_it() 
     let (world, liar) = world_with_git(Setup::default()).await?;
     switch_with_the_word(&world).await?;
     let (model, direct, all) = (world.model(ID), world.direct(ID), ["--all", "--to", &liar.url]);
-    model.create_branch("run/1", "main").await?;
-    export(&world.gateway, &all).await?;
-    model.create_branch("run", "main").await?;
+    // Only a race leaves `run` beside `run/1`.
+    let (gate, clone) =
+        (world.gateway.gates.close("ref-before-creation")?, Checkout::of(&world, ID, ADA).await?);
+    let first = async {
+        clone.run("git push -q origin HEAD:refs/heads/run/1").await?;
+        export(&world.gateway, &all).await
+    };
+    lab_scenarios::overtake(gate, model.create_branch("run", "main"), first).await?.0?;
     let head = write_note(&model, "sent").await?;
     ensure_refused(export(&world.gateway, &all).await, &["but refs/heads/run, refs/heads/run/1"])?;
     ensure_file(&direct, "run/1", NOTE, b"first").await?;

@@ -228,9 +228,12 @@ async fn tags_branches_and_forced_pushes_go_both_ways() -> Result<()> {
     let it = Native::start().await?;
     let (clone, model) = (it.clone("").await?, &it.model);
     let first = clone.push_note("first", "").await?;
-    let tag = clone
-        .run("git tag -am Words v1; git push -q origin v1 HEAD:refs/heads/run; git rev-parse v1")
-        .await?;
+    // Only a race leaves `run/1` beside `run`.
+    let push = clone
+        .run("git tag -am Words v1; git push -q origin v1 HEAD:refs/heads/run; git rev-parse v1");
+    let gate = it.node.gates.close("ref-before-creation")?;
+    let (made, tag) = overtake(gate, model.create_branch("run/1", "main"), push).await?;
+    made?;
     ensure!(model.info(&tag).await?["sha"] == first && model.info("v1").await?["sha"] == first);
     model.duplicate("ada/copy").await?;
     ensure!(
@@ -239,7 +242,8 @@ async fn tags_branches_and_forced_pushes_go_both_ways() -> Result<()> {
     );
     model.delete_tag("v1").await?;
     model.create_tag("v1", "main").await?;
-    model.create_branch("run/1", "main").await?;
+    model.create_branch("run/2", "main").await?;
+    ensure!(status(model.create_branch("run", "main").await) == 409);
     ensure!(it.clone("").await?.run("git rev-parse v1").await? == first);
 
     for (refs, words) in [
@@ -687,4 +691,23 @@ async fn a_rename_between_the_admission_and_the_refs_redirects_git() -> Result<(
     };
     let gate = it.node.gates.close("git-before-advertising")?;
     overtake(gate, clone.run("git -c protocol.version=0 ls-remote"), rename).await?.0.map(drop)
+}
+
+#[tokio::test]
+async fn the_api_makes_no_ref_that_would_hide_or_be_hidden_from_git() -> Result<()> {
+    let it = Native::start().await?;
+    let model = &it.model;
+    for name in ["runs/a/1", "runs/a/2", "runs/a-b", "runs-old"] {
+        model.create_branch(name, "main").await?;
+    }
+    model.create_tag("runs", "main").await?;
+    for name in ["runs", "runs/a", "runs/a/1/x/y", "main/x"] {
+        ensure!(status(model.create_branch(name, "main").await) == 400, "{name}");
+    }
+    ensure!(status(model.create_tag("runs/1", "main").await) == 400);
+    model.delete_branch("runs/a/1").await?;
+    model.delete_branch("runs/a/2").await?;
+    model.create_branch("runs/a", "main").await?;
+    ensure!(it.clone("").await?.run("git ls-remote --refs | wc -l").await? == "5");
+    Ok(())
 }
