@@ -18,7 +18,7 @@ use crate::dropped::MayHaveDropped;
 use crate::git::{GitDraft, Receipt};
 use crate::outdated::DeletedHead;
 use crate::{
-    Arrival, Catalog, Commit, CommitId, Error, MAX_ATTEMPTS, Reached, RefName, Repository,
+    Arrival, Catalog, Commit, CommitId, Error, GitRef, MAX_ATTEMPTS, Reached, RefName, Repository,
     RepositoryRecord, Result,
 };
 
@@ -105,16 +105,31 @@ impl Catalog {
         Err(Error::Contended)
     }
 
-    /// Repeats a squash that a restore has forgotten, as far as the branch has any history. Safe to repeat.
-    pub async fn squash_again(&self, seen: &Repository, branch: &str, author: &str) -> Result<()> {
-        let head = self.metadata.get(&RefName::Branch(branch.to_owned()).key(seen.id)).await?;
-        if head.and_then(|it| it.value.0).is_some_and(|it| it.height > 0) {
-            let new = (branch, CommitId::random());
-            return self.squash(seen, new, "Squash again after a restore", author).await.map(drop);
-        }
+    /// Repeats a squash that a restore has forgotten. Safe to repeat.
+    ///
+    /// Links, modes and submodules are only in git's tree, so a head without one needs its twin first. Unless
+    /// it `may_make_twins`, such a branch keeps its history, and this returns `false`.
+    pub async fn squash_again(
+        &self,
+        seen: &Repository,
+        (branch, author): (&str, &str),
+        may_make_twins: bool,
+    ) -> Result<bool> {
         let now = self.find(seen.id).await?.ok_or_else(|| seen.not_found())?;
-        let outcome = self.metadata.commit(self.marking_squashed(&now)).await?;
-        outcome.is_committed().then_some(()).ok_or(Error::Contended)
+        if !self.metadata.commit(self.marking_squashed(&now)).await?.is_committed() {
+            return Err(Error::Contended);
+        }
+        let name = RefName::Branch(branch.to_owned());
+        let is_due = |it: &GitRef| it.name == name && it.head.height > 0;
+        let (in_git, lacking) = self.git_refs(seen.id).await?;
+        match lacking.into_iter().find(is_due) {
+            Some(_) if !may_make_twins => return Ok(false),
+            Some(lacking) => _ = self.make_twins(seen.id, lacking).await?,
+            None if !in_git.iter().any(is_due) => return Ok(true),
+            None => {}
+        }
+        let new = (branch, CommitId::random());
+        self.squash(seen, new, "Squash again after a restore", author).await.map(|_| true)
     }
 
     /// The files that a repository's refs reach, and so those that a squash leaves to readers.

@@ -19,7 +19,7 @@ const LAST: Retention = Retention { keep_last: NonZeroU32::new(1), keep_days: No
 
 impl World {
     /// Stores a commit as a push does. Its one file is `version` bytes long.
-    async fn push(&self, parent: Option<Head>, version: u64, date: Timestamp) -> Head {
+    pub(crate) async fn push(&self, parent: Option<Head>, version: u64, date: Timestamp) -> Head {
         let (repository, id, mut edit) = (self.repository.id, CommitId::random(), Edit::default());
         edit.put("model.bin".into(), File::lfs(Sha256::of(&version.to_be_bytes()), version));
         let (base, height) = (parent.map(|it| it.commit), parent.map_or(0, |it| it.height + 1));

@@ -67,3 +67,19 @@ async fn an_inline_pointers_weights_count_as_a_file_of_its_tree() {
     let tagged = catalog.create_ref(repository, &RefName::Tag("v1".into()), head).await;
     assert!(matches!(tagged, Err(Error::TagOfPruned { .. })), "{tagged:?}");
 }
+
+#[tokio::test]
+async fn a_head_without_git_objects_is_squashed_again_only_with_its_twin() {
+    let world = World::new().await;
+    let (catalog, repository) = (&world.catalog, &world.repository);
+    let first = world.push(None, 1, Default::default()).await;
+    let second = world.push(Some(first), 2, Default::default()).await;
+    catalog.create_ref(repository, &RefName::Branch("side".into()), second).await.unwrap();
+    for may_make_twins in [false, true] {
+        let is_made = catalog.squash_again(repository, ("side", "ada"), may_make_twins).await;
+        assert_eq!(is_made.unwrap(), may_make_twins);
+        let head = world.at("side").await.unwrap().head;
+        let in_git = catalog.git_ids(repository.id, &[head.commit]).await.unwrap();
+        assert_eq!([head.height == 0, in_git[0].is_some()], [may_make_twins; 2]);
+    }
+}

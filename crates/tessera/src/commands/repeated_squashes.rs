@@ -8,6 +8,7 @@ use tessera_admin::Result;
 use tessera_catalog::{Catalog, Repository};
 use tessera_collector::Forgotten;
 use tessera_hub_takeover::RestoredCopies;
+use tessera_migration::Orders;
 use tessera_store::Store;
 
 /// What has become of a repository that was squashed after the backup.
@@ -64,17 +65,24 @@ pub(super) async fn repeat(
     Ok(done)
 }
 
-/// Returns whether refs still reach a file that one of the squashes had dropped.
+/// Returns whether refs may still reach a file or a commit that one of the squashes had dropped.
 async fn squash(
     store: &Store,
     catalog: &Catalog,
     ours: &Repository,
     Forgotten { squashes, .. }: &Forgotten,
 ) -> Result<bool> {
+    let orders = Orders::named("", store.metadata().clone(), Default::default());
+    let control = orders.current().await.map_err(tessera_hub_takeover::Error::from)?;
+    let is_last_round = control.verdict_round == control.rounds_asked;
+    let may_make_twins = control.started.is_none()
+        || control.hub_is_released() && !control.has_outdated_verdict() && is_last_round;
+    let mut are_repeated = true;
     for (author, squash) in squashes {
-        catalog.squash_again(ours, &squash.branch, author).await?;
+        are_repeated &=
+            catalog.squash_again(ours, (&squash.branch, author), may_make_twins).await?;
     }
     let mut files = catalog.reached_files(ours.id).await?;
     files.retain(|file| squashes.iter().any(|(_, it)| !it.has_kept(file)));
-    Ok(store.purged(ours.id, &Vec::from_iter(files)).await?.contains(&false))
+    Ok(!are_repeated || store.purged(ours.id, &Vec::from_iter(files)).await?.contains(&false))
 }
