@@ -85,7 +85,9 @@ impl CheckedReplies<HttpClient> {
         if is_listing {
             check_page(&xml).map_err(final_failure)?;
         } else {
-            if let Some(rule) = head.headers.get("x-amz-expiration").filter(|_| must_last) {
+            // Of a version, Ceph says the same for a rule that takes only those which have been deleted.
+            let is_final = must_last && !head.headers.contains_key("x-amz-version-id");
+            if let Some(rule) = head.headers.get("x-amz-expiration").filter(|_| is_final) {
                 let rule = String::from_utf8_lossy(rule.as_bytes());
                 return Err(final_failure(format!("{EXPIRES} ({rule})")));
             }

@@ -153,3 +153,9 @@ async fn a_pack_that_a_lifecycle_rule_would_delete_is_not_taken_for_stored() {
     );
     bucket.put("markers/progress/1", "".into()).await.unwrap();
 }
+
+#[tokio::test]
+async fn an_expiry_that_ceph_states_for_old_versions_refuses_no_pack() {
+    let (bucket, _heard) = taking_all("x-amz-version-id: 7\r\nx-amz-expiration: rule-id=\"old\"");
+    bucket.put("0a/pack", "".into()).await.unwrap();
+}
