@@ -6,7 +6,9 @@
 
 **Cause.** git-lfs sends no file that the remote's history has, and a new ref was checked only for the files that it gained.
 
-**Fix.** A new branch at a commit that the push brings must have no pruned file, in the transaction that makes it. The refusal names `git lfs push --all`. A branch at an existing commit is still made, as by the API.
+**Fix.** A new branch must have no pruned file, in the transaction that makes it. The refusal names `git lfs push --all`. Whoever lacks the file can delete it in a commit, or make the branch by the API.
+
+**What failed.** At first a branch at an existing commit was let through, so one that was published before its first commit was never checked (`new_branch_pushed_in_two_steps_lacks_pruned_weights`).
 
 **Test.** `a_new_branch_is_not_pushed_without_the_weights_that_it_starts_from`.
 

@@ -94,8 +94,6 @@ pub struct GitRefMove {
     pub to: Option<Head>,
     /// Whether it takes commits from a branch.
     pub is_forced: bool,
-    /// Whether the push has brought the commit that it moves to.
-    pub is_to_new_commit: bool,
     /// The object and the message of an annotated tag.
     pub tag: Option<(GitId, String)>,
     /// The files that must have roots, with their paths.
@@ -320,7 +318,7 @@ impl Catalog {
                 match (&it.name, it.to.filter(|_| prunes.is_some())) {
                     (RefName::Tag(_), Some(to)) => self.require_unpruned(id, to.tree).await?,
                     // git-lfs sends no file that the history has had, and no branch has kept those of its start.
-                    (_, Some(to)) if it.from.is_none() && it.is_to_new_commit => {
+                    (_, Some(to)) if it.from.is_none() => {
                         self.require_unpruned(id, to.tree).await.map_err(|error| match error {
                             Error::TagOfPruned { path, .. } => Error::NotUploaded(path),
                             error => error,

@@ -53,15 +53,7 @@ impl World {
         let (_, without_objects) = self.catalog.git_refs(self.repository.id).await.unwrap();
         let from = without_objects.into_iter().find(|it| it.name == side());
         let (name, to, files) = (side(), Some(to), Vec::new());
-        let moves = [GitRefMove {
-            name,
-            from,
-            to,
-            is_forced: false,
-            is_to_new_commit: false,
-            tag: None,
-            files,
-        }];
+        let moves = [GitRefMove { name, from, to, is_forced: false, tag: None, files }];
         self.catalog.move_git_refs(&self.repository, &moves).await.unwrap();
     }
 

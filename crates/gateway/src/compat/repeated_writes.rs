@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use super::client::Client;
 use crate::error::{Error, Result};
+use crate::request::shown_token;
 
 const ID: &str = "x-amzn-trace-id";
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -50,14 +51,16 @@ pub(crate) async fn begin_once(hub: &Hub, request: Request) -> Result<Request> {
     let partition = hub.store().metadata().partition_of(name.as_bytes());
     let subject = Subject { topic: Topic::Exceptions, partition, name };
     let was_begun = async {
-        match hub.catalog().memo(subject).await? {
-            Some(_) => Ok(true),
-            None => hub.catalog().leave_memo(subject, Some(1)).await.map(|_| false),
+        // Memos have a limited rate, which strangers must not use up.
+        hub.accounts().authenticate(&shown_token(&head.headers)?).await.ok()??;
+        match hub.catalog().memo(subject).await.ok()? {
+            Some(_) => Some(true),
+            None => hub.catalog().leave_memo(subject, Some(1)).await.map(|_| false).ok(),
         }
     };
     // That partition may be out of reach while the repository's own is not.
     match timeout(PATIENCE, was_begun).await {
-        Ok(Ok(true)) => Err(Error::new(
+        Ok(Some(true)) => Err(Error::new(
             StatusCode::SERVICE_UNAVAILABLE,
             "a proxy has repeated this request, which may already have taken effect: look before you try again",
         )),

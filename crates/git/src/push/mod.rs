@@ -174,9 +174,6 @@ impl<'a> Push<'a> {
                 from: from.clone(),
                 to: None,
                 is_forced: false,
-                is_to_new_commit: target
-                    .as_ref()
-                    .is_some_and(|it| self.pack.has(it.commit, GitKind::Commit)),
                 tag: None,
                 files: Vec::new(),
             };

@@ -158,7 +158,8 @@ impl Meter {
     fn outlook(&self, progress: &Progress) -> String {
         let (total, processed) = (progress.total_bytes(), progress.processed_bytes());
         let rest = match total.saturating_sub(processed) {
-            _ if processed == 0 => "starting".to_owned(),
+            // The few bytes that keep a download waiting say nothing of its speed.
+            _ if processed <= total / 10_000 => "starting".to_owned(),
             0 => "finishing".to_owned(),
             left => format!(
                 "{} left",

@@ -131,6 +131,10 @@ assert read('later.txt') == b'later'
 for _ in range(2):
     api.delete_repo(id)
     api.create_repo(id)
+# A stranger's request leaves no memo.
+stranger = {'Authorization': 'Bearer junk', 'User-Agent': 'hf_hub/1.0', 'X-Amzn-Trace-Id': '123e4567-e89b-42d3-a456-426614174000'}
+for _ in range(2):
+    assert hub.utils.get_session().put(f'{api.endpoint}/api/models/{id}/settings', json={'private': True}, headers=stranger).status_code == 401
 # One id may serve a whole job.
 for trace, settings in (('Root=1-2-3', [True, True]), ('123e4567-e89b-42d3-a456-426614174000', [True, False])):
     for is_private in settings:

@@ -406,8 +406,8 @@ async fn a_new_branch_is_not_pushed_without_the_weights_that_it_starts_from() ->
     let gate = it.node.gates.close("push-before-storing")?;
     let (pushed, _) = overtake(gate, clone.run("git push origin fix"), prune).await?;
     ensure_refused(pushed, &["a.bin", "git lfs push --all"])?;
-    // As by the API, a branch can still mark a pruned commit.
-    clone.run("git push -q origin HEAD~:refs/heads/old").await?;
+    ensure_refused(clone.run("git push origin HEAD~:refs/heads/fix").await, &["a.bin"])?;
+    clone.run("git checkout -qb light; git rm -q a.bin; git commit -qm Drop; git push -q origin light").await?;
     clone.run("git lfs push --all origin fix; git push -q origin fix").await?;
     ensure_file(&it.model, "fix", "a.bin", &weights(1)).await
 }
