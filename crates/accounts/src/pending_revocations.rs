@@ -27,6 +27,8 @@ pub struct LegacyRights {
     access: Access,
     roles: BTreeMap<String, Option<Access>>,
     is_limited: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    expires: Option<Timestamp>,
     /// Where it is untried, if the hub has taken single repositories from it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     losses: Option<UnverifiedScope>,
@@ -42,6 +44,7 @@ impl Token {
             access: self.scope.access,
             roles,
             is_limited: self.has_unknown_limits(),
+            expires: self.scope.expires,
             losses: adoption.has_single_losses.then(|| adoption.untried.clone()),
         })
     }
@@ -58,17 +61,19 @@ impl Accounts {
     ) -> Result<()> {
         let narrow = |token: Token| match token.adoption.as_ref().map(|it| it.checked_at) {
             Some(record_checked_at) if record_checked_at < as_of => {
-                let vouched =
-                    left.cloned().map(|LegacyRights { access, roles, is_limited, .. }| {
+                let vouched = left.cloned().map(
+                    |LegacyRights { access, roles, is_limited, expires, .. }| {
                         let (user, access) = (token.user.clone(), Some(access));
                         ReportedRights {
                             user,
                             access,
                             roles,
                             is_limited,
+                            expires,
                             ..ReportedRights::default()
                         }
-                    });
+                    },
+                );
                 let mut token = TokenCheck { vouched, record_checked_at }.narrow(token);
                 if let Some((adoption, losses)) =
                     token.adoption.as_mut().zip(left.and_then(|it| it.losses.as_ref()))

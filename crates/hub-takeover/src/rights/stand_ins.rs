@@ -110,7 +110,8 @@ impl TokenRights {
     }
 
     /// Whether these `probes`, of which the first is of its user's own name, would take rights from a token only
-    /// because the hub has been released and then closed. It would be off before it could relent.
+    /// because the hub has been released and then closed. It would be off before it could relent. That holds even if
+    /// the verdict has been withdrawn since.
     pub(super) async fn is_closed_to(
         &self,
         (token, secret): (&Token, &str),
@@ -121,7 +122,11 @@ impl TokenRights {
             Some(Role::Limited) => token.access_after_switch(owner).is_some(),
             None => false,
         };
-        if !probes.iter().any(lowers) || !self.orders.is_verified().await? {
+        if !probes.iter().any(lowers) {
+            return Ok(false);
+        }
+        let control = self.orders.recent().await?;
+        if control.verified.is_none() && !control.was_verified {
             return Ok(false);
         }
         // A user whose role has changed keeps what is her own.

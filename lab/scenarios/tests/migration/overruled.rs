@@ -372,3 +372,41 @@ async fn a_listing_reads_a_users_own_list_once() -> Result<()> {
     ensure!(asked.load(order) < 25, "{} requests for five pages", asked.load(order));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_closed_hub_takes_no_rights_when_its_verdict_is_withdrawn() -> Result<()> {
+    let setup = Setup { legacy: &["--user=ada:hf_second"], nodes: TWO_SECONDS, bug: None };
+    let (world, liar) = World::with_liar(setup).await?;
+    for id in ["ada/one", "ada/deleted"] {
+        secret(&world, id).await?;
+    }
+    show(&world, "hf_second").await?;
+    world.switch_all().await?;
+    world.model("ada/deleted").delete().await?;
+    world.migrate(&["verify"]).await?;
+    let _closed =
+        liar.tell(Lie::demoted("hf_second", BOB).only(|method, path| !is_whoami(method, path)));
+    world.gateway.operator.run(&["undelete", "ada/deleted"]).await?;
+    ensure!(world.migrate(&["status"]).await?["phase"] == "switched", "the verdict stands");
+    for round in ["one", "two"] {
+        renew_after_a_lifetime(&world, "hf_second").await?;
+        write_note(&through(&world, "hf_second", "ada/one"), round).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restore_keeps_an_end_that_the_hub_has_stated_since_the_backup() -> Result<()> {
+    let (mut world, liar) = with_cat(&[]).await?;
+    world.migrate(&["verify"]).await?;
+    crate::restores::back_up(&world).await?;
+    let _ended = liar.tell(Lie::edit(is_whoami, |it| {
+        if it["name"] == "cat" {
+            it["auth"] = json!({ "expiresAt": "2020-01-01T00:00:00Z" });
+        }
+    }));
+    world.turn_off().await?;
+    crate::restores::restore(&mut world).await?;
+    ensure_readable(&world.model("lab/one")).await?;
+    ensure_closed(&through(&world, CAT, "lab/one")).await
+}
