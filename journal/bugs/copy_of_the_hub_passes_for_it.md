@@ -6,7 +6,7 @@
 
 **Cause.** It only checked that one repository there had its `_id`.
 
-**Fix.** It also asks about up to 32 acknowledged commits that have not been imported, and refuses a hub that has such a repository without its commit.
+**Fix.** It also asks about up to eight acknowledged commits that have not been imported, and refuses a hub that has such a repository without its commit.
 
 **Test.** `a_copy_of_the_hub_that_lacks_an_acknowledged_commit_is_not_the_same_hub`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `a_hub_that_never_had_git_is_not_needed_for_a_squash_or_a_clone`.
 
-**Cost.** One write for each worker, and one more request before a history's first twins. A store whose switches all came before level six learns this at its next `verify`.
+**Cost.** One write for each worker, and one more request before a history's first twins.

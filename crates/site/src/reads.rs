@@ -65,11 +65,11 @@ impl Visit {
         self.relay(reply)
     }
 
-    /// Returns whether it has read the reply to its end.
+    /// Returns whether it has judged all of the reply, so that its end needs no other look.
     async fn check(
         &self,
         of: Option<&Repository>,
-        request: &[u8],
+        request: &Bytes,
         reply: &mut PassedReply,
     ) -> Result<bool> {
         let (passing, status, headers) = (&self.site.passing, reply.status, &reply.headers);
@@ -97,7 +97,8 @@ impl Visit {
         let mut is_read = false;
         let shown = async {
             let shown = self.shown_by_git(of, request, reply).await;
-            is_read = matches!(shown, Shown::Refs(..));
+            is_read = !matches!(shown, Shown::Unknown)
+                && (self.ids.is_empty() || status != StatusCode::OK);
             shown
         };
         let shown = self.route.is_git().then(|| shown.boxed());

@@ -1,8 +1,11 @@
 //! What an answer of git's tells of a repository, so that it need not wait for a seal.
 
-use axum::http::StatusCode;
+use std::io::Read;
+
 use axum::http::header::{AUTHORIZATION, CONTENT_ENCODING};
+use axum::http::{HeaderMap, StatusCode};
 use bytes::Bytes;
+use flate2::read::GzDecoder;
 use futures::{StreamExt, stream};
 use tessera_catalog::{CommitId, RefName};
 use tessera_git::wire::lines_in;
@@ -12,6 +15,7 @@ use tessera_hub_takeover::Shown;
 use tessera_legacy::PassedReply;
 
 use crate::Visit;
+use crate::route::Action;
 
 /// About 200,000 refs.
 const MOST_BYTES: usize = 16 << 20;
@@ -22,12 +26,13 @@ impl Visit {
     pub(crate) async fn shown_by_git(
         &self,
         of: &Repository,
-        request: &[u8],
+        request: &Bytes,
         reply: &mut PassedReply,
     ) -> Shown {
         if reply.status != StatusCode::OK {
             // Git tries first without its password.
-            let is_shut_out = reply.status.is_client_error() && (of.private || of.gated);
+            let needs_rights = of.private || of.gated || self.route.action == Action::OfferPush;
+            let is_shut_out = reply.status.is_client_error() && needs_rights;
             return if is_shut_out { Shown::Nothing } else { Shown::Unknown };
         }
         let headers = &self.head.headers;
@@ -38,11 +43,11 @@ impl Visit {
             return Shown::Nothing;
         }
         let Some(text) = read_ahead(reply).await else { return Shown::Unknown };
-        let shown = match self.head.method.is_safe() {
-            true => in_advertisement(&text),
-            false if headers.contains_key(CONTENT_ENCODING) => None,
-            false => in_list(request, &text),
-        };
+        let shown =
+            decoded(&reply.headers, text).and_then(|text| match self.head.method.is_safe() {
+                true => in_advertisement(&text),
+                false => in_list(&decoded(headers, request.clone())?, &text),
+            });
         shown.unwrap_or(Shown::Unknown)
     }
 }
@@ -66,6 +71,13 @@ async fn read_ahead(reply: &mut PassedReply) -> Option<Bytes> {
     let read = stream::iter([Ok(text.clone())].into_iter().chain(last));
     reply.body = if is_whole { read.boxed() } else { read.chain(rest).boxed() };
     is_whole.then_some(text)
+}
+
+fn decoded(headers: &HeaderMap, body: Bytes) -> Option<Bytes> {
+    let Some(encoding) = headers.get(CONTENT_ENCODING) else { return Some(body) };
+    let mut text = Vec::new();
+    let read = GzDecoder::new(&*body).take(MOST_BYTES as u64).read_to_end(&mut text).ok()?;
+    (encoding == "gzip" && read < MOST_BYTES).then(|| text.into())
 }
 
 fn in_advertisement(text: &[u8]) -> Option<Shown> {

@@ -216,6 +216,12 @@ impl Catalog {
         Ok(())
     }
 
+    /// The commit of each annotated tag that [`Self::keep_git_tags`] has kept, by the tag's own id.
+    pub async fn git_tags(&self, repository: RepositoryId) -> Result<BTreeMap<GitId, CommitId>> {
+        let tags = self.metadata.scan_all(repository.key::<GitTag>());
+        Ok(tags.map_ok(|(_, it)| (it.value.object, it.value.commit)).try_collect().await?)
+    }
+
     /// Whether a forced push has ever taken commits from one of the repository's branches.
     pub async fn was_rewritten(&self, repository: RepositoryId) -> Result<bool> {
         Ok(self.metadata.get(&repository.key::<Rewritten>()).await?.is_some())

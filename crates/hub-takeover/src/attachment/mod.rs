@@ -236,9 +236,11 @@ impl Attachment {
     /// few acknowledged commits.
     async fn is_same_hub(&self, hub: &dyn LegacyHub) -> Result<bool> {
         let commits = unimported_commits(&self.metadata, &self.catalog).await?;
-        let doubts = Vec::from_iter(commits.iter().map(|(ours, it)| is_behind(hub, ours, *it)));
-        let doubts = timeout(PROOF_TIMEOUT, futures::future::try_join_all(doubts)).await;
-        if !matches!(doubts, Ok(Ok(are_behind)) if !are_behind.contains(&true)) {
+        let doubts =
+            commits.iter().map(|(ours, it)| timeout(PROOF_TIMEOUT, is_behind(hub, ours, *it)));
+        // A hub that is slow or busy has shown nothing against itself.
+        let doubts = futures::future::join_all(Vec::from_iter(doubts)).await;
+        if doubts.iter().any(|it| matches!(it, Ok(Ok(true)))) {
             return Ok(false);
         }
         for ours in sample(&self.metadata).await? {

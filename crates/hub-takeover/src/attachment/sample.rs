@@ -1,15 +1,16 @@
 //! A few repositories that came from the legacy hub, by which that hub can be recognised.
 
 use futures::{StreamExt, TryStreamExt};
-use tessera_catalog::{Acknowledged, Catalog, CommitId, Repository, RepositoryRecord};
+use tessera_catalog::{Acknowledged, Catalog, CommitId, RefChange, Repository, RepositoryRecord};
 use tessera_legacy::{Absent, Credential, LegacyHub};
 use tessera_metadata::{Metadata, Versioned};
 use tessera_store::RepositoryId;
 
 use crate::Result;
+use crate::refs::listing_check::label;
 
 pub(crate) const SAMPLE_SIZE: usize = 4;
-const COMMITS_SAMPLED: usize = 32;
+const COMMITS_SAMPLED: usize = 8;
 /// A store whose repositories were nearly all made here is not searched to its end.
 const MOST_SEARCHED: usize = 12_288;
 
@@ -36,16 +37,22 @@ pub(crate) async fn holds(hub: &dyn LegacyHub, ours: &Repository) -> Result<bool
     }
 }
 
-/// Some of the commits that gateways have acknowledged, and that only the legacy hub has so far.
+/// Some of the commits that gateways have acknowledged, and that only the legacy hub has so far. It may have
+/// collected those of a ref that was deleted or forced.
 pub(crate) async fn unimported_commits(
     metadata: &Metadata,
     catalog: &Catalog,
 ) -> Result<Vec<(Repository, CommitId)>> {
     let records = metadata.scan_table::<Acknowledged>().take(MOST_SEARCHED);
-    let records: Vec<_> = records.try_collect().await?;
+    let mut records: Vec<_> = records.try_collect().await?;
+    records.retain(|(_, it)| it.value.name != label(it.value.commit));
     let mut found = Vec::new();
     for (key, acknowledged) in records.iter().step_by(1 + records.len() / COMMITS_SAMPLED) {
         let Some(id) = RepositoryId::leading(key.suffix()) else { continue };
+        let changes = metadata.scan_all(RefChange::prefix(id, &acknowledged.value.name));
+        if changes.try_any(|(_, change)| std::future::ready(!change.value.creates)).await? {
+            continue;
+        }
         found.extend(catalog.find(id).await?.map(|ours| (ours, acknowledged.value.commit)));
     }
     Ok(found)

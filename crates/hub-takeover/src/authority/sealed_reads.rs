@@ -146,11 +146,15 @@ impl SealedReads {
                 && !is_marker(name)
                 && prefixes.iter().any(|prefix| name.to_string().starts_with(prefix))
         };
-        let (imported, tag_objects) = tokio::try_join!(biased;
+        let (imported, tag_objects, git_tags) = tokio::try_join!(biased;
             self.ref_records.imported_refs(id),
             async { Ok(BTreeMap::from_iter(self.catalog.tag_objects(id).await?)) },
+            async { Ok(self.catalog.git_tags(id).await?) },
         )?;
-        let peeled = |id: &CommitId| tag_objects.get(id).map_or(*id, |object| object.commit);
+        let peeled = |id: &CommitId| {
+            let in_git = git_tags.get(&(*id).into()).copied();
+            tag_objects.get(id).map(|object| object.commit).or(in_git).unwrap_or(*id)
+        };
         let shown = shown.iter().filter(|it| counts(&it.0)).map(|(name, id)| (name, peeled(id)));
         let imported = imported.iter().filter(|it| counts(it.0));
         Ok(BTreeMap::from_iter(shown).into_iter().eq(imported.map(|(name, it)| (name, it.commit))))

@@ -21,7 +21,7 @@ use crate::{CACHED_ITEMS, Error, Migration, Obstacle, Reason, Result};
 
 /// How long a request waits for another's fetch, or for the search for a duplicate's source.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// How long it waits for a hub that has never had git, in case it has now.
+/// How long a hub that has never had git has to admit the operator, in case it has git now.
 const PATIENCE_WITHOUT_GIT: Duration = Duration::from_secs(2);
 
 /// Keeps many clones of one repository from each fetching its history.
@@ -53,7 +53,10 @@ impl Migration {
             return Ok(true);
         }
         if GitSeen::was_always_absent(&self.metadata).await?
-            && self.availability.is_silent(PATIENCE_WITHOUT_GIT).await
+            && !matches!(
+                timeout(PATIENCE_WITHOUT_GIT, self.legacy.operator()).await,
+                Ok(Ok(Some(_)))
+            )
         {
             return Ok(true);
         }

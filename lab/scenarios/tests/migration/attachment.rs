@@ -551,3 +551,22 @@ async fn a_copy_of_the_hub_that_lacks_an_acknowledged_commit_is_not_the_same_hub
     let is_ready = async || Ok(probe(&world.gateway, "ready").await?.0 == 200);
     lab_scenarios::eventually("the node serves", is_ready).await
 }
+
+#[tokio::test]
+async fn a_hub_that_is_slow_or_has_collected_a_deleted_branch_is_still_the_same_hub() -> Result<()>
+{
+    let mut world = World::start().await?;
+    let model = world.old_model(ID).await?;
+    let kept = crate::world::write_note(&model, "second").await?;
+    model.create_branch("side", "main").await?;
+    let dropped = model.commit("side", &[lab_driver::Edit::Inline("side.txt", b"side")]).await?;
+    model.delete_branch("side").await?;
+    let same = Liar::in_front_of(&world.legacy.url).await?;
+    let late =
+        Lie::late(std::time::Duration::from_secs(600)).only(move |_, path| path.ends_with(&kept));
+    let gone = Lie::refuse(move |_, path| path.ends_with(&dropped), 404, "RevisionNotFound");
+    let _lies = [late, gone].map(|lie| same.tell(lie));
+    restart_with(&mut world.gateway, Some(&same.url)).await?;
+    let is_ready = async || Ok(probe(&world.gateway, "ready").await?.0 == 200);
+    lab_scenarios::eventually("the node serves", is_ready).await
+}

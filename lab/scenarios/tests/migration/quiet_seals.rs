@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use axum::body::Body;
+use axum::extract::Request;
 use lab_driver::{Client, Edit, Repository};
+use reqwest::redirect::Policy;
 use serde_json::json;
 
 use crate::git::Checkout;
@@ -67,8 +70,39 @@ async fn no_kind_of_reader_calls_the_switch_off() -> Result<()> {
         checkout
             .run("git fetch -q origin side; git ls-remote; git -c protocol.version=0 ls-remote")
             .await?;
+        checkout.run("git push -q origin HEAD:main").await?;
         ensure!(counted(&world.gateway, "broken_seals").await? == 1, "a reader broke the seal");
         ensure!(world.stage(ID).await? == "sealed");
+        Ok(())
+    };
+    under_a_quiet_seal(&world, &model, reads).await
+}
+
+#[tokio::test]
+async fn nor_does_git_if_the_hub_sends_its_answers_in_chunks() -> Result<()> {
+    let legacy = World::legacy_hub(SETUP).await?;
+    let (hub, listener) = (legacy.url.clone(), tokio::net::TcpListener::bind("127.0.0.1:0").await?);
+    let url = format!("http://{}", listener.local_addr()?);
+    let client = reqwest::Client::builder().no_proxy().redirect(Policy::none()).build()?;
+    let relay = async move |request: Request| {
+        let (head, body) = request.into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        let onward =
+            client.request(head.method, format!("{hub}{}", head.uri)).headers(head.headers);
+        let reply = onward.body(body).send().await.unwrap();
+        let (status, mut headers) = (reply.status(), reply.headers().clone());
+        if head.uri.path().ends_with("/info/refs") {
+            headers.remove("content-length");
+        }
+        (status, headers, Body::from_stream(reply.bytes_stream()))
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(relay)).into_future());
+    let world = World::around(&url, legacy, SETUP).await?;
+    let model = world.old_model(ID).await?;
+    let checkout = Checkout::of(&world, ID, ADA).await?;
+    let reads = async {
+        checkout.run("git ls-remote; git -c protocol.version=0 ls-remote").await?;
+        ensure!(counted(&world.gateway, "broken_seals").await? == 1, "git broke the seal");
         Ok(())
     };
     under_a_quiet_seal(&world, &model, reads).await

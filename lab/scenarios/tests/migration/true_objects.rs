@@ -235,3 +235,26 @@ async fn a_hub_that_never_had_git_is_not_needed_for_a_squash_or_a_clone() -> Res
         .await
         .map(drop)
 }
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct GitSeen;
+
+impl tessera_metadata::Record for GitSeen {
+    const TABLE: &'static str = "migration-git-seen";
+}
+
+#[tokio::test]
+async fn nor_is_it_if_an_earlier_release_made_the_switch_and_it_now_refuses_everybody() -> Result<()>
+{
+    let (mut world, liar) = World::with_liar(Setup::default()).await?;
+    let model = world.old_model(ID).await?;
+    world.switch_all().await?;
+    let (metadata, seen) = (metadata_of(&world).await?, Key::<GitSeen>::new(HOME));
+    metadata.delete_all(seen.clone()).await?;
+    world.worker.process.restart().await?;
+    eventually("a worker has asked", async || Ok(!metadata.scan(&seen, None, 1).await?.is_empty()))
+        .await?;
+    let _closed = liar.tell(Lie::refuse(|_, _| true, 401, ""));
+    let operator = lab_driver::Client::new(&world.gateway.url).token(lab_cluster::LEGACY_TOKEN);
+    crate::export::squash(&operator.model(model.id())).await
+}

@@ -81,6 +81,7 @@ impl Wiring<'_> {
                         migration.work_on(signal.clone()),
                         migration.queue_git_imports(),
                         migration.withdraw_outdated_verdict(),
+                        migration.learn_whether_hub_has_git(),
                         migration.watch_tokens()
                     )
                 };
