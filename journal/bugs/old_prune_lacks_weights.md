@@ -7,10 +7,10 @@
 **Cause.** A tombstone of 0.3 does not say what made it.
 
 **Fix.** At format level six, the nodes look those files up in the audit log, which has every purge and prune with its hashes, and restate the tombstones (`pruning/src/upgrade.rs`).
-Entries under the repository's own name decide. Without any it may be a renamed one or a duplicate, and all count. A purge outweighs a prune, since it may be of a secret.
+The last entry under the repository's own name decides. Without any it may be a renamed one or a duplicate, and all entries of that file must agree.
 
 **Test.** `an_upgrade_shows_what_an_earlier_release_pruned_and_never_what_it_purged`.
 
 **Cost.** Once, a scan of all tombstones. A store that has old ones also reads its audit log twice.
 
-**What is left.** A removal whose entry a restore by 0.3 forgot is still left to the next prune. What a prune by 0.4 has already listed stays listed, until it is purged again.
+**What is left.** A removal whose entry a restore by 0.3 forgot, or on which entries disagree, is still left to the next prune. What a prune by 0.4 has already listed stays listed, until it is purged again.

@@ -14,5 +14,4 @@
 
 **Cost.** One more read in a batch that skips a file. A client that asks twice keeps that file from prunes for a day.
 
-**Later.** If the file was new or purged, the first upload was a real one, and the first commit still ended the wait of both. A real upload now takes the second record too, at one more read.
-A new file's first upload has no record, so a prune takes any upload from before its first commit for a further one. The test is `a_prune_leaves_a_new_or_purged_file_for_its_second_uploader`.
+**What is left.** If the file is new or purged, the first upload is a real one, and the first commit still ends the wait of both (`known_issue_a_prune_takes_a_new_or_purged_file_from_its_second_uploader`). [Our fix for that was undone](prune_spares_all_of_upload_large_folder_for_a_day.md).

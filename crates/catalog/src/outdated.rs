@@ -254,10 +254,8 @@ impl Catalog {
                 true => at >= *uploaded_before,
                 false => at.age() < UploadedAgain::RESPITE,
             };
-            if let Some(file) = files.get(&sha256).filter(|it| is_recent(it)) {
-                // A file's first upload leaves no record, and may have been waiting for its commit too.
-                let is_further = file.committed_at >= at;
-                match is_further || key == UploadedAgain::further_key(*repository, sha256) {
+            if files.get(&sha256).is_some_and(is_recent) {
+                match key == UploadedAgain::further_key(*repository, sha256) {
                     true => _ = files.remove(&sha256),
                     false => _ = waiting.insert(sha256, at),
                 }

@@ -1,6 +1,6 @@
 //! Makes the tombstones from before format level five say what took their files, by the audit log.
 //!
-//! Until then a pruned commit looks whole without its weights. A file that anybody has named in a purge stays hidden.
+//! Until then a pruned commit looks whole without its weights. A file that was last named in a purge stays hidden.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +10,7 @@ use tessera_accounts::AuditEntry;
 use tessera_chunking::Sha256;
 use tessera_hub::Error as HubError;
 use tessera_metadata::{Key, Partition, Record};
+use tessera_runtime::Timestamp;
 use tessera_store::{PurgeKind, Purged, RepositoryId};
 
 use crate::{Pruner, Result};
@@ -30,8 +31,8 @@ struct Subject {
     files: Vec<Sha256>,
 }
 
-/// For each file, the names under which it was removed, and how.
-type Removals = BTreeMap<Sha256, Vec<(String, PurgeKind)>>;
+/// For each file, the names under which it was removed, how and when.
+type Removals = BTreeMap<Sha256, Vec<(String, PurgeKind, Timestamp)>>;
 
 #[tessera_runtime::boxed]
 impl Pruner {
@@ -78,7 +79,7 @@ impl Pruner {
     async fn read_audit_log(&self, removals: &mut Removals) -> Result<()> {
         let mut entries = self.hub.store().metadata().scan_table::<AuditEntry>();
         while let Some((_, entry)) = entries.try_next().await? {
-            let AuditEntry { action, detail, status, .. } = entry.value;
+            let AuditEntry { at, action, detail, status, .. } = entry.value;
             let kind = match &*action {
                 _ if status.is_some_and(|it| (400..500).contains(&it)) => continue,
                 it if it.starts_with("prune") => PurgeKind::Prune,
@@ -87,16 +88,32 @@ impl Pruner {
             };
             let Ok(Subject { repository, files }) = serde_json::from_str(&detail) else { continue };
             for file in files {
-                removals.entry(file).and_modify(|it| it.push((repository.clone(), kind)));
+                removals.entry(file).and_modify(|it| it.push((repository.clone(), kind, at)));
             }
         }
         Ok(())
     }
 }
 
-/// Unless the repository's own name has entries, it may have been renamed or duplicated from any other.
-fn kind_of(removals: &[(String, PurgeKind)], name: &str) -> Option<PurgeKind> {
-    let has_own = removals.iter().any(|it| it.0 == name);
-    let kinds = removals.iter().filter(|it| !has_own || it.0 == name).map(|it| it.1);
-    kinds.max_by_key(|it| *it == PurgeKind::ByHash)
+/// The last removal under the repository's own name decides. Without one it may have been renamed or duplicated
+/// from any other, so all must agree.
+fn kind_of(removals: &[(String, PurgeKind, Timestamp)], name: &str) -> Option<PurgeKind> {
+    let own = removals.iter().filter(|it| it.0 == name).max_by_key(|it| it.2);
+    let agreed = removals.first().filter(|first| removals.iter().all(|it| it.1 == first.1));
+    own.or(agreed).map(|it| it.1)
+}
+
+#[cfg(test)]
+mod tests {
+    use PurgeKind::{ByHash, Prune};
+
+    use super::*;
+
+    #[test]
+    fn the_last_removal_decides_and_those_of_others_only_if_they_agree() {
+        let all = [("a", Prune, 2), ("a", ByHash, 1), ("b", ByHash, 3), ("b", Prune, 2)];
+        let all = all.map(|(name, kind, at)| (name.to_owned(), kind, Timestamp(at)));
+        assert_eq!(["a", "b", "c"].map(|it| kind_of(&all, it)), [Some(Prune), Some(ByHash), None]);
+        assert_eq!(kind_of(&all[1..3], "c"), Some(ByHash));
+    }
 }

@@ -51,7 +51,7 @@ impl FileAdded {
 }
 
 /// The last upload of a large file that its repository had, or had had, already. One that was skipped counts.
-/// One that came within the [respite](Self::RESPITE) of an earlier one has a [key of its own](Self::further_key).
+/// One that was skipped within the [respite](Self::RESPITE) of an earlier one has a [key of its own](Self::further_key).
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct UploadedAgain {
     /// The file.
@@ -78,6 +78,10 @@ impl UploadedAgain {
         repository.key().with(sha256)
     }
 
+    pub(crate) fn note(transaction: &mut Transaction, file: FileId, size: u64) {
+        Self::note_at(&Self::key(file.repository, file.sha256), transaction, file, size);
+    }
+
     fn note_at(key: &Key<Self>, transaction: &mut Transaction, file: FileId, size: u64) {
         transaction.put(key, &Self { sha256: file.sha256, at: Timestamp::now() });
         FileAdded::note(transaction, file.repository, [size].into_iter());
@@ -86,25 +90,6 @@ impl UploadedAgain {
 
 #[tessera_runtime::boxed]
 impl Store {
-    /// Makes `transaction` note an upload of a file that has a root or a tombstone, on condition of which it is made.
-    pub(crate) async fn note_upload_again(
-        &self,
-        transaction: &mut Transaction,
-        (file, size): (FileId, u64),
-        has_root: bool,
-    ) -> Result<()> {
-        let mut key = UploadedAgain::key(file.repository, file.sha256);
-        if has_root
-            && self.metadata().has_format(FormatLevel::SIX).await?
-            && let Some(earlier) = self.metadata().get(&key).await?
-            && earlier.value.at.age() < UploadedAgain::RESPITE
-        {
-            key = UploadedAgain::further_key(file.repository, file.sha256);
-        }
-        UploadedAgain::note_at(&key, transaction, file, size);
-        Ok(())
-    }
-
     /// Call it before a client is told that it need not upload these files, each with its size and the version of its root.
     /// Returns `false` if one of the roots has changed, as by a prune, or another client has just been told the same.
     pub async fn note_skipped_uploads(

@@ -19,7 +19,7 @@ use crate::purge::TICK;
 use crate::quota::Reservation;
 use crate::{
     Count, Counted, Error, FileHashAlias, FileId, Pin, Purged, Purges, Recent, Result, Retired,
-    Root, Store,
+    Root, Store, UploadedAgain,
 };
 
 /// How often a file is secured if a timer keeps ending its upload.
@@ -278,7 +278,7 @@ impl Secured {
         }
         let is_an_upload = origin == Origin::User && !self.root.inline;
         if is_an_upload && !snapshot.is_counted && seen != (None, None) {
-            store.note_upload_again(&mut transaction, (file, root.size), earlier.is_some()).await?;
+            UploadedAgain::note(&mut transaction, file, root.size);
         }
         // Gateways remember a file's hash for as long as this record's version stands.
         if purged.is_some()
