@@ -20,7 +20,7 @@ its folder's deletion, [or its own](rollback_by_file_names_loses_unchanged_files
 **What remains.** The cookie notes one file, of a sample of 16. So the copy is still lost if other files of the commit hide it, if another thread's answer comes in between, or if its source is another path with the same bytes. The file stays in the history.
 
 **Test.** `a_replaced_folder_keeps_its_unchanged_files`, `an_older_release_need_not_send_an_unchanged_folder` and `an_upload_that_changes_nothing_makes_no_commit` in `lab/scenarios/tests/clients/repeats.rs`.
-`a_replaced_folder_keeps_a_file_that_is_copied_onto_itself` was expected to fail, and now accepts that refusal.
+`a_replaced_folder_keeps_a_file_that_is_copied_onto_itself` was expected to fail, and now accepts that refusal. `known_issue_a_replaced_folder_loses_an_unchanged_copy_from_another_path` shows what remains.
 
 **Cost.** Those releases send unchanged inline files again, and they count towards a commit's limits. Unchanged large files are named and not sent, as before. Each of their commits
 first reads the branch's head and its own paths, which before the switch are two more requests to the legacy hub, and

@@ -110,6 +110,18 @@ for number, (before, title) in enumerate(((archive, 'Tidy'), (keep, 'Tidy up'), 
     run_in(&RETRYING, &Deployment::embedded().await?, PROGRAM).await
 }
 
+/// A known issue, and expected to fail: `journal/bugs/replaced_folder_loses_unchanged_file.md`.
+#[tokio::test]
+#[should_panic = "AssertionError: it was deleted"]
+async fn known_issue_a_replaced_folder_loses_an_unchanged_copy_from_another_path() {
+    const PROGRAM: &str = "\
+commit(Add('run/weights.bin', bytes(1000)), Add('best/weights.bin', bytes(1000)))
+commit(Delete('best/'), hub.CommitOperationCopy('run/weights.bin', 'best/weights.bin'))
+assert api.file_exists(id, 'best/weights.bin'), 'it was deleted'
+";
+    run_in(&[XET_1_5], &Deployment::embedded().await.unwrap(), PROGRAM).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_deletion_that_a_proxy_repeats_does_not_take_a_later_push() -> Result<()> {
     const PROGRAM: &str = "\
