@@ -105,6 +105,9 @@ impl Record for Commit {
 }
 
 impl Commit {
+    /// The title of the empty commit that an undelete of files makes. A prune does not count those.
+    pub const OF_AN_UNDELETE: &str = "Bring purged files back";
+
     /// Where a commit's record is.
     pub fn key(repository: RepositoryId, id: CommitId) -> Key<Self> {
         repository.key().with(id.0)

@@ -322,7 +322,7 @@ impl Catalog {
             let kept = page.first().filter(|(id, _)| left > 0 || !outdated.commits.contains(id));
             let Some((_, commit)) = kept else { break };
             self.spare(outdated, commit.tree).await?;
-            left = left.saturating_sub(1);
+            left = left.saturating_sub((commit.title != Commit::OF_AN_UNDELETE).into());
         }
         outdated.searched_heads.insert(head);
         Ok(())

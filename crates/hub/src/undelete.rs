@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use tessera_catalog::{
-    CommitId, Deleted, Error as CatalogError, Pending, Proposal, Repository, RepositoryName,
+    Commit, CommitId, Deleted, Error as CatalogError, Pending, Proposal, Repository, RepositoryName,
 };
 use tessera_chunking::Sha256;
+use tessera_metadata::FormatLevel;
 use tessera_runtime::{Timestamp, fault};
 use tessera_store::{
     Blocked, Error as StoreError, FileEvent, PurgeKind, Purged, Remains, RepositoryId, Root,
@@ -97,13 +98,18 @@ impl Hub {
         files: &BTreeSet<Sha256>,
     ) -> Result<()> {
         let (catalog, id) = (&self.catalog, repository.id);
+        // An older node's prune would count these commits among the last ones.
+        let level = || self.store.metadata().has_format(FormatLevel::SIX).err_into::<StoreError>();
+        if !hold(level).await? {
+            return Ok(());
+        }
         for branch in hold(|| catalog.branches_with(id, files)).await? {
             let proposal = Proposal {
                 id: CommitId::random(),
                 branch,
                 parent: None,
                 rebase: None,
-                title: "Bring purged files back".to_owned(),
+                title: Commit::OF_AN_UNDELETE.to_owned(),
                 message: String::new(),
                 author: "operator".to_owned(),
                 changes: Vec::new(),

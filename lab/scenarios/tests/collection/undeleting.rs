@@ -208,6 +208,21 @@ assert (arguments["path"] in os.listdir(folder)) == arguments["is_there"], os.li
 }
 
 #[tokio::test]
+async fn an_undeletes_commits_push_no_checkpoint_out_of_the_last_ones() -> Result<()> {
+    let site = Site::start().await?;
+    let model = site.model("model").await?;
+    let shard = model.push(Protocol::WholeFile, "main", "shard", noise(9, MIB)).await?.pointer;
+    let pushed = checkpoints(&model, 3).await?;
+    model.purge(&shard.sha256).await?;
+    for _ in 0..2 {
+        site.undelete(&[&shard.sha256]).await?;
+    }
+    site.node.operator.run(&["prune", "ada/model", "--keep-last", "2"]).await?;
+    assert_eq!(served(&model, &pushed).await?, [1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_file_is_undeleted_under_its_repositorys_new_name() -> Result<()> {
     let site = Site::start().await?;
     let (old, pointer) = site.model_with("old", &noise(1, MIB)).await?;

@@ -139,3 +139,23 @@ async fn the_legacy_hubs_history_stays_hidden_after_a_forgotten_switch() -> Resu
     assert!(!is_public(&start(&new).await?, &leaked, SECRET).await?);
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_restore_serves_a_secret_whose_tag_went_after_the_squash() {
+    let is_served = async {
+        let (_cell, old, new) = Site::two_on_one_cell().await?;
+        let node = old.start().await?;
+        let model = model_at(&node);
+        let leaked = leak(model.client()).await?;
+        model.create_tag("v1", "main").await?;
+        model.commit("main", &[Edit::Delete(SECRET)]).await?;
+        let backup = old.back_up().await?;
+        squash(model.client(), "ada/engine").await?;
+        model.delete_tag("v1").await?;
+        drop(node);
+        new.run(&["restore", &backup]).await?;
+        is_public(&new.start().await?, &leaked, SECRET).await
+    };
+    assert!(!is_served.await.unwrap(), "known issue");
+}
