@@ -20,10 +20,15 @@ A read must wait because its answer may show a write that lands after the switch
 
 The first seal is as it was, so an idle repository on a fast hub pays nothing. After one break the worker holds the writes, imports what came before them, and seals. That seal switches only if it lists just what had been imported.
 So the imported refs are what the switch will keep, and each forwarded question notes what it was shown: a revision's commit, a list of refs, the entries at some paths. Git's lists of refs are parsed for the same purpose.
-The patience no longer doubles. A hold is renewed every two seconds and lasts ten, so a dead worker holds writers for ten seconds in place of 25. Branches that have moved are imported side by side.
+A hold is renewed every two seconds and lasts ten, so a dead worker holds writers for ten seconds in place of 25. Branches that have moved are imported side by side.
 
 A page of the hub's cannot be compared. It ends with the switch anyway, and was refused whenever the seal that it had waited for succeeded. So under a quiet seal it gets a 503 after half a second, and breaks nothing.
-`lfs-files` cannot be compared either, and still breaks a seal. After five, or after 100 s of holding, `status` names the cause, and writers are left alone for a minute or more.
+`lfs-files` cannot be compared either, and still breaks a seal. After six, or after 100 s of holding, `status` names the cause, and writers are left alone for a minute or more.
+
+## A wrong guess
+
+We first removed the doubling of the patience, so that no read could wait for over a second. Within the hour a test found four steady readers that could not pass a quiet seal, and each blocked a switch that the doubling had allowed: [a chunked advertisement](bugs/chunked_git_advertisement_calls_every_switch_off.md), [a push's first 401](bugs/first_401_of_a_git_push_calls_every_switch_off.md), [a tag of no commit, and a rolling upgrade](bugs/waived_broken_ref_calls_every_switch_off.md).
+No list of such readers will be complete. So the doubling is back as the last resort, from the fourth seal on, and only those readers pay for it.
 
 ## Runs
 
@@ -39,5 +44,5 @@ In the second run, the reads that take one request took 3.0 s as a rule, and at 
 ## Costs
 
 A write to a repository whose seal was once broken reads one more record. It may be held for some fifteen of the hub's requests, and for at most 100 s in place of 48.
-A worker of 0.4 imports under every seal, so the comparison needs format level six. During a rolling upgrade, a slow hub's readers break seals until that is reached.
+A worker of 0.4 imports under every seal, so the comparison needs format level six. During a rolling upgrade, a slow hub's readers wait as they did before, until that is reached.
 Writes that bypass the gateways are not held, and can now starve a switch that the first seal has missed.

@@ -12,4 +12,4 @@
 
 **Cost.** A write to a repository whose seal has been broken three times makes one more metadata read. If its worker dies during a hold, it waits for up to 25 s.
 
-**Since then.** That was not enough for six committers, or for a slower hub. [Quiet seals](../quiet-seals.md) have replaced the doubling, and this test.
+**Since then.** That was not enough for six committers, or for a slower hub. [Quiet seals](../quiet-seals.md) now come before the doubling, and have replaced this test.

@@ -22,6 +22,10 @@ use crate::{Error, Result};
 
 /// A write is held for at most this many times the patience with a seal, or this many seconds if that is more.
 const PATIENCES_IN_A_HOLD: u32 = 100;
+/// So many seals get the plain patience. If the quiet ones among them are broken too, some steady reader cannot pass one.
+const PLAIN_SEALS: u32 = 3;
+/// Patience then doubles with each break this many times: to 8 s, since a client's HEAD allows 10.
+const MAX_DOUBLINGS: u32 = 3;
 const SHORTEST_POLL: Duration = Duration::from_millis(2);
 const LONGEST_POLL: Duration = Duration::from_millis(50);
 
@@ -46,7 +50,7 @@ pub struct Seals {
 
 #[tessera_runtime::boxed]
 impl Seals {
-    /// `patience` is how long anyone waits for a seal before breaking it.
+    /// `patience` is how long anyone waits for a repository's first seals before breaking it.
     pub fn new(metadata: Metadata, catalog: Catalog, patience: Duration) -> Self {
         let wait_seconds = Histogram::new(exponential_buckets(1.0 / 256.0, 2.0, 13));
         Self { metadata, catalog, patience, broken: Counter::default(), wait_seconds }
@@ -110,7 +114,7 @@ impl Seals {
         let (name, began) = (&sealed.name, Instant::now());
         loop {
             let waited = began.elapsed();
-            if waited < self.patience {
+            if waited < self.patience_with(sealed) {
                 timed(Phase::Seal, sleep((waited / 8).clamp(SHORTEST_POLL, LONGEST_POLL))).await;
             } else if self.fall_back(sealed, 1).await? {
                 tracing::info!(repository = %name, ?waited, "broke a seal");
@@ -133,6 +137,11 @@ impl Seals {
     pub async fn ends_soon(&self, sealed: &Repository) -> Result<bool> {
         let outcome = timeout(self.patience / 2, self.outcome_of(sealed)).await;
         Ok(outcome.ok().transpose()?.is_some())
+    }
+
+    fn patience_with(&self, sealed: &Repository) -> Duration {
+        let Authority::Sealed { breaks, .. } = sealed.authority else { return Duration::ZERO };
+        self.patience * (1 << breaks.saturating_sub(PLAIN_SEALS - 1).min(MAX_DOUBLINGS))
     }
 
     /// Whether it was this call that ended the seal.

@@ -81,8 +81,8 @@ impl Side {
         url.query_pairs_mut().append_pair("to", &self.repository.to_string()).append_pair("id", id);
         match ours.standing_at(&url).await? {
             Standing::Switched(Switched { is_anothers: true, .. }) => Err(Error::NotExported(
-                "the other server's repository is the original of one that has another name here. Give it \
-                 that name there too, or export to another".into(),
+                "the other server's repository is the original of one that has another name here. Rename it \
+                 there, or export to another name".into(),
             )),
             _ => Ok(()),
         }

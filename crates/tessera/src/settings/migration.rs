@@ -92,7 +92,7 @@ pub(crate) struct Migration {
     #[arg(long, env = "TESSERA_MIGRATION_LEASE", value_name = "TIME", default_value = "10s")]
     #[arg(value_parser = parse_lease)]
     pub(crate) migration_lease: Duration,
-    /// How long a request waits for a switch before calling it off
+    /// How long a request waits for a switch before calling it off. From the fourth time it doubles, thrice
     #[arg(long, env = "TESSERA_SEAL_PATIENCE", value_name = "TIME", default_value = "1s")]
     #[arg(value_parser = parse_duration)]
     pub(crate) seal_patience: Duration,

@@ -147,14 +147,16 @@ async fn a_late_write_that_a_reader_has_seen_is_kept() -> Result<()> {
 }
 
 #[tokio::test]
-async fn status_says_why_a_switch_is_always_called_off() -> Result<()> {
+async fn a_reader_that_cannot_pass_waits_longer_until_status_says_why() -> Result<()> {
     let world = World::with(SETUP).await?;
     let model = world.old_model(ID).await?;
     let mut sealed = world.worker.gates.close("worker-after-seal")?;
     world.migrate(&["start"]).await?;
-    for _ in 0..6 {
+    for patience_ms in [500, 500, 500, 1000, 2000, 4000, 4000] {
         sealed.reached().await?;
+        let began = std::time::Instant::now();
         model.large_files().await?;
+        ensure!(began.elapsed() >= Duration::from_millis(patience_ms), "it broke the seal early");
         let sealing = world.worker.gates.close("worker-sealing")?;
         sealed.open();
         sealing.reached().await?;
