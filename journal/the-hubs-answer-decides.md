@@ -10,7 +10,7 @@ Each patch of the guess added another. "Refused in half of an organisation" was 
 ## What was built
 
 **An appeal.** Where the record says no in a switched repository, the hub is asked about that token there (`rights/appeals.rs`). A yes counts for a token lifetime, is noted first, and makes `verify` name the token. It needs the same `_id`.
-For a read the hub's copy must be private, since the owner may have hidden ours. For a write the hub must also object to an impossible commit for another reason than rights. The operator's limits and waivers stand.
+For a read the hub's copy must be private, since the owner may have hidden ours. For a write the hub must also object to an impossible commit for another reason than rights. Beyond the token's role, [only a member's grant in a private repository counts](bugs/stranger_wins_an_appeal_by_a_stale_parent.md). The operator's limits and waivers stand.
 
 **A stand-in.** What is made in Tessera has no copy to ask about. But the question "what would this token get in a new repository of that owner's?" can be put: the operator's token makes a private scratch repository there (`rights/stand_ins.rs`).
 It is used only where the samples say nothing or disagree.
@@ -63,9 +63,10 @@ A trial reads all of these rightly, the reader's 401 too. The last row shows tha
 
 ## Costs, and what remains
 
-A refusal of a legacy token in a switched repository takes three requests to the hub until `verify` has passed, and waits up to 4 s for a hub that is down. A stand-in is a creation, a deletion and up to 30 requests. None was timed.
+A refusal of a legacy token in a switched repository takes three requests to the hub until `verify` has passed, and waits up to 4 s for a hub that is down. A stand-in is two creations, two deletions and up to 60 requests. None was timed.
 
 - A limited token still has no rights in what is made in Tessera until its scope is stated. `verify` notes it.
 - A token that is for exactly all of an owner's repositories is not found out, since no stand-in is made where the samples agree.
 - An appeal that is first won while a round of `verify` is under way can be missed by that round.
-- If the operator's token may not create under an owner, mixed answers are a limit.
+- Where the hub makes no stand-in, a token that has passed its trials is taken for a member who has lost some repositories.
+- An attack on the first version made nine finds, of which seven were its own doing. The comparison had met none, since its hub has no pull requests, datasets or rate limits.

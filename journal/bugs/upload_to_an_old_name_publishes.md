@@ -6,7 +6,7 @@
 
 **Cause.** It creates its repository first, and an old name may be used again.
 
-**Fix.** A public creation gets a 409 while the name leads to a private repository that the caller can see. The library takes that for "exists", and its upload follows the redirect.
+**Fix.** A public creation gets a 409 while the name leads to a private repository. It first had to be one that the caller could see, which let a token that is limited to the old name publish (`limited_token_publishes_at_an_old_name`). The library takes that for "exists", and its upload follows the redirect.
 
 **Test.** `a_private_repositorys_old_name_is_not_made_public`.
 

@@ -34,9 +34,9 @@ pub enum Error {
     #[error("the repository was renamed during this upload: upload the file again")]
     Renamed,
     #[error(
-        "this name leads to the private repository {0}: to use it for a public one, create that as private and then publish it"
+        "this name leads to a private repository: to use it for a public one, create that as private and then publish it"
     )]
-    OldNameOfPrivate(RepositoryName),
+    OldNameOfPrivate,
     #[error(
         "this URL was for a public repository, which has been made private: ask for the file again, with a token"
     )]
@@ -218,7 +218,7 @@ impl Error {
                 ErrorKind::OutcomeUnknown
             }
             Self::Unlogged(_) => ErrorKind::OutcomeUnknown,
-            Self::MadeAlready(_) | Self::OldNameOfPrivate(_) => ErrorKind::Conflict,
+            Self::MadeAlready(_) | Self::OldNameOfPrivate => ErrorKind::Conflict,
             Self::TokenUnrecorded => ErrorKind::Full,
             Self::StillCopying(_) | Self::NarrowingUnlogged(_) => ErrorKind::Retry,
             Self::InvalidRebase | Self::UnsupportedOption(_) => ErrorKind::Invalid,

@@ -92,7 +92,7 @@ pub use list_by_date::{Order, SortBy};
 pub use objects::Purge;
 pub use prepared::Prepared;
 pub use prune::{Prune, PruneRequester};
-pub use repositories::Filter;
+pub use repositories::{Filter, hide_for_good};
 pub use retry::hold;
 pub use revision_lookup::EarlyLookup;
 pub use revocation_log::{Replayed, Revocation, RevokedRightsLog};

@@ -1,13 +1,14 @@
 //! Making, changing, deleting and listing repositories.
 
+use futures::future::BoxFuture;
 use tessera_accounts::{Access, Caller, Origin};
-use tessera_catalog::{Error as CatalogError, Head, Kind, Repository, RepositoryName};
+use tessera_catalog::{Catalog, Error as CatalogError, Head, Kind, Repository, RepositoryName};
 
 use crate::access::{admit_writer, origin_of, require_recorded};
 use crate::removal_log::requester;
 use crate::upstream::{Creation, Write};
 use crate::{Error, Hub, Page, Result, Revocation, RevokedRightsLog, Summary, hold};
-use tessera_store::{Growth, Removed};
+use tessera_store::{Growth, Removed, Store};
 
 /// How many records a listing reads at a time.
 const RECORDS_AT_ONCE: usize = 1000;
@@ -92,17 +93,28 @@ impl Hub {
             None => self.may_default_to_private(caller, name.owner()).await?,
         };
         // `hf upload` creates its repository first, and would publish what was meant for the one that had this name.
-        if !private
-            && let Some(new) = self.new_name(caller, name).await?
-            && hold(|| self.catalog.lookup(&new)).await?.is_some_and(|it| it.private)
-        {
-            return Err(Error::OldNameOfPrivate(new));
+        if !private && self.leads_to_private(caller, name).await? {
+            return Err(Error::OldNameOfPrivate);
         }
         let create = hold(|| self.catalog.create(name, id, private, caller.name()));
         let made = self.store.with_room_for_history(id, Growth::Addition, Box::pin(create)).await?;
         // If this fails, the repository hides the old name, and its deletion ends it.
         self.catalog.reuse_old_name(name).await.ok();
         Ok(made)
+    }
+
+    /// Whether a private repository has had this name. A token that is limited to the name cannot see where it leads.
+    async fn leads_to_private(&self, caller: &Caller, name: &RepositoryName) -> Result<bool> {
+        let mut heir = None;
+        if let Some(last) = hold(|| self.catalog.lookup(name)).await? {
+            heir = hold(|| self.catalog.renamed_to(last.id)).await?;
+        }
+        if heir.is_none()
+            && let Some(new) = self.new_name(caller, name).await?
+        {
+            heir = hold(|| self.catalog.lookup(&new)).await?;
+        }
+        Ok(heir.is_some_and(|it| it.private && !it.deleted))
     }
 
     /// Makes the repository of a bucket, which the legacy hub never hears of. It checks nobody's rights.
@@ -170,17 +182,8 @@ impl Hub {
             let repository = self.open_irrevocably(caller, name).await?;
             return hold(|| self.catalog.set_private(&repository, false)).await;
         }
-        let (log, mut entries) = (RevokedRightsLog(&self.store), Vec::new());
-        // A backup may have it under an earlier name.
-        for id in hold(|| self.catalog.ids_so_far(repository.id)).await? {
-            entries.push(Revocation::of_hiding(id, &repository));
-        }
-        let hide = async {
-            hold(|| self.catalog.set_private(&repository, true)).await?;
-            self.served.forget_everywhere(repository.id).await;
-            Ok(())
-        };
-        log.around(&entries, hide).await
+        let forget = self.served.forget_everywhere(repository.id);
+        hide_for_good((&self.store, &self.catalog), &repository, Box::pin(forget)).await
     }
 
     /// Up to `limit` of the repositories that the caller may see.
@@ -260,6 +263,25 @@ impl Hub {
         }
         Ok(Page { items, next })
     }
+}
+
+/// Makes a switched repository private, in a way that a restore repeats, and `then` runs that. It checks nobody's rights.
+pub async fn hide_for_good(
+    (store, catalog): (&Store, &Catalog),
+    repository: &Repository,
+    then: BoxFuture<'_, ()>,
+) -> Result<()> {
+    let mut entries = Vec::new();
+    // A backup may have it under an earlier name.
+    for id in hold(|| catalog.ids_so_far(repository.id)).await? {
+        entries.push(Revocation::of_hiding(id, repository));
+    }
+    let hide = async {
+        hold(|| catalog.set_private(repository, true)).await?;
+        then.await;
+        Ok(())
+    };
+    RevokedRightsLog(store).around(&entries, hide).await
 }
 
 pub(crate) fn summarise(repository: &Repository, head: Option<Head>) -> Summary {

@@ -4,8 +4,8 @@
 //! has let the write be acknowledged. That is found out even if the client hangs up.
 
 use axum::body::Body;
-use axum::http::StatusCode;
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
+use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
@@ -117,13 +117,15 @@ impl Visit {
                 return self.refuse(refusal, body).await;
             }
         }
+        let may_move_refs =
+            !(self.head.method == Method::PUT && is_of_settings(self.head.uri.path()));
         let request = self.onward(&to, start, body).await?;
         to_the_end(async move {
             let (passing, mut writes) = (&self.site.passing, Vec::new());
             let call_off =
                 |writes: Vec<_>| join_all(writes.into_iter().map(|it| passing.call_off(it)));
             for each in &to {
-                let refusal = match passing.begin_other(each).await {
+                let refusal = match passing.begin_other(each, may_move_refs).await {
                     Ok(Some(write)) => {
                         writes.push(write);
                         continue;
@@ -183,6 +185,14 @@ fn is_a_purge(path: &str) -> bool {
         |at: usize, word: &str| segments.get(at).is_some_and(|it| it.eq_ignore_ascii_case(word));
     // The repository's name may lack an owner.
     is(0, "api") && (is(4, "lfs-files") || is(3, "lfs-files") && segments.len() == 5)
+}
+
+/// Whether it is the API's route by which a repository is hidden. That must not wait for a hub that holds commits.
+fn is_of_settings(path: &str) -> bool {
+    matches!(
+        Vec::from_iter(path.split('/'))[..],
+        ["", "api", "models" | "datasets", _, _, "settings"]
+    )
 }
 
 /// Runs `work` in a task of its own, so that it goes on if the request is dropped.

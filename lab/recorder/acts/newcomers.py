@@ -39,6 +39,8 @@ def play(stage: Any) -> None:
         stage.together(functools.partial(arrive, lea), waves[3] + waves[4])
 
     stage.stop_load()
+    # The narrow tokens have used it since its switch, and would keep the hub on.
+    stage.command("migrate", "waive", "lab/one", "unknown-rights")
     stage.command("migrate", "verify", limit=60)
     with stage.faults.fault("off", "legacy"):
         stage.estate.kill("legacy")
@@ -67,7 +69,7 @@ def try_everything(lea: Owner, user: Owner) -> None:
     tries = [(repo, right, access) for repo, right in zip(REPOS, KINDS[kind][1:], strict=True) for access in ("read", "write")]
     for repo, right, access in user.rng.sample(tries, len(tries)):
         is_allowed = right in (access, "write")
-        # Once a token is found to have an unknown limit, it has no rights in what has switched. It gets a 503 until it has been tried.
+        # Once a token is found to have an unknown limit, it needs the hub's yes in what has switched. It gets a 503 until it has been tried.
         known = is_allowed and "a token with a limit that the hub does not state was refused what the hub allows it"
         with user.noting(tolerated=[403, 404, 503] if kind == "narrow" else [], known=known):
             if access == "read":

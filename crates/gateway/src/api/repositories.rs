@@ -136,7 +136,7 @@ fn is_in_the_way(error: &HubError) -> bool {
     error.kind() == ErrorKind::Conflict
         && !matches!(
             error,
-            HubError::Catalog(CatalogError::RepositoryExists(_)) | HubError::OldNameOfPrivate(_)
+            HubError::Catalog(CatalogError::RepositoryExists(_)) | HubError::OldNameOfPrivate
         )
 }
 

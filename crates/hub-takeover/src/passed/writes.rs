@@ -53,8 +53,8 @@ pub struct PassedWrite {
     /// Our records from before it was sent.
     changes: Vec<RefChange>,
     is_started: bool,
-    /// The hub's refs from before it was sent, if it does not say what it changes.
-    refs: Refs,
+    /// The hub's refs from before it was sent, if it may move them and does not say how.
+    refs: Option<Refs>,
     /// A first commit has no head to name as its condition, so it must not be on its way meanwhile.
     _first: Option<Turn>,
 }
@@ -87,8 +87,7 @@ impl ProxyRules {
             let Some(note) = patiently(|| self.pending_writes.note_passed(&to)).await? else {
                 continue;
             };
-            let write =
-                PassedWrite { to, note, changes, is_started, refs: Refs::new(), _first: first };
+            let write = PassedWrite { to, note, changes, is_started, refs: None, _first: first };
             fault::gate("passed-before-forward").await;
             if let Err(error) = Box::pin(self.ref_checks.require_not_replaced()).await {
                 self.call_off(write).await;
@@ -98,10 +97,17 @@ impl ProxyRules {
         }
     }
 
-    /// The same for a write that does not say what it changes.
-    pub async fn begin_other(&self, to: &Repository) -> Result<Option<PassedWrite>> {
+    /// The same for a write that does not say what it changes. Only one that `may_move_refs` waits for their true heads.
+    pub async fn begin_other(
+        &self,
+        to: &Repository,
+        may_move_refs: bool,
+    ) -> Result<Option<PassedWrite>> {
         loop {
-            let (refs, _) = self.refs_there(to).await?;
+            let refs = match may_move_refs {
+                true => Some(self.refs_there(to).await?.0),
+                false => None,
+            };
             let Some(write) = self.begin_push(to).await? else { return Ok(None) };
             // A hold begins under a seal, so it is looked for only once that has been waited for.
             let hold = patiently(|| self.pending_writes.end_of_hold(to.id)).await;
@@ -156,14 +162,15 @@ impl ProxyRules {
         // It may have made the repository private, renamed it or deleted it.
         let now = patiently(|| self.names.reconcile(&to.name)).await?;
         if now.as_ref().is_some_and(|now| !now.deleted && now.id == to.id) {
+            let Some(before) = &write.refs else { return Ok(()) };
             let (refs, are_all) = self.refs_there(to).await?;
             if !are_all {
                 patiently(|| plan_marker(&self.store, to.id)).await?;
             }
-            let names = BTreeSet::from_iter(refs.keys().chain(write.refs.keys()));
+            let names = BTreeSet::from_iter(refs.keys().chain(before.keys()));
             let moves = names.into_iter().map(|name| RefMove {
                 name: name.clone(),
-                old: write.refs.get(name).copied(),
+                old: before.get(name).copied(),
                 new: refs.get(name).copied(),
             });
             let moves = moves.filter(|it| it.old != it.new).collect();

@@ -15,10 +15,18 @@ use tessera_legacy::{Credential, Error as LegacyError};
 use tokio::time::{Instant, timeout};
 
 use super::TokenRights;
+use crate::rights::stand_ins::gives;
 use crate::{Obstacle, Reason, Result};
 
 /// A refusal waits no longer for a hub that is down, whose silence would show that the repository exists.
 const PATIENCE: Duration = Duration::from_secs(4);
+
+/// What the hub lets a token do in its copy of a repository.
+struct Shown {
+    is_private: bool,
+    reads: bool,
+    uploads: bool,
+}
 
 #[tessera_runtime::boxed]
 impl TokenRights {
@@ -45,34 +53,26 @@ impl TokenRights {
             return Ok(true);
         }
         let began = Instant::now();
-        let asking = async {
-            Result::<_>::Ok(
-                self.is_let_into_their_copy(secret, &theirs, access).await?
-                    && !self.contradicts_its_role((caller, secret), &theirs.name, access).await?,
-            )
+        let Ok(Ok(shown)) = timeout(PATIENCE, self.shown_by_their_copy(secret, &theirs)).await
+        else {
+            return Ok(self.appealed.was_granted_within(question, self.settings.token_grace));
         };
-        match timeout(PATIENCE, asking).await {
-            Ok(Ok(true)) => {
-                self.exceptions.note_guest(&theirs.name, id, access).await?;
-                self.appealed.grant(question, began);
-                Ok(true)
-            }
-            Ok(Ok(false)) => {
-                self.appealed.forget(question);
-                Ok(false)
-            }
-            Ok(Err(_)) | Err(_) => {
-                Ok(self.appealed.was_granted_within(question, self.settings.token_grace))
-            }
+        // From here on the caller may know that it exists, so a failure is told.
+        if !self.is_borne_out((caller, secret), &theirs.name, shown, access).await? {
+            self.appealed.forget(question);
+            return Ok(false);
         }
+        self.exceptions.note_guest(&theirs.name, id, access).await?;
+        self.appealed.grant(question, began);
+        Ok(true)
     }
 
-    async fn is_let_into_their_copy(
+    /// `None` if the hub does not show the token this very incarnation.
+    async fn shown_by_their_copy(
         &self,
         secret: &str,
         theirs: &Repository,
-        access: Access,
-    ) -> Result<bool> {
+    ) -> Result<Option<Shown>> {
         let (user, name) = (Credential::User(secret.to_owned()), &theirs.name);
         let shown = async {
             match self.legacy.revision(&user, name, "").await {
@@ -81,29 +81,47 @@ impl TokenRights {
             }
         };
         let allows = |access| self.legacy.allows(&user, name, access);
-        let (shown, reads, writes) =
+        let (shown, reads, uploads) =
             try_join3(shown, allows(Access::Read), allows(Access::Write)).await?;
-        let Some(shown) = shown.filter(|it| theirs.authority.legacy_id() == Some(&it.id)) else {
-            return Ok(false);
-        };
-        // Its owner may have hidden it here, and then only the right to write there shows anything.
-        if access == Access::Read && shown.private && !self.catalog.is_kept_private(&shown.id) {
-            return Ok(reads);
-        }
-        Ok(writes && self.may_commit(secret, name).await?)
+        Ok(shown.filter(|it| theirs.authority.legacy_id() == Some(&it.id)).map(|it| Shown {
+            is_private: it.private && !self.catalog.is_kept_private(&it.id),
+            reads,
+            uploads,
+        }))
     }
 
-    /// Whether the hub gives a token this access anywhere under that owner, although it says that its user lacks the
-    /// role. That is no grant. One of the two answers is stale, and the lesser counts.
-    async fn contradicts_its_role(
+    /// Whether what the hub has `shown` is a right, and no habit of that hub's.
+    async fn is_borne_out(
         &self,
         (caller, secret): (&Caller, &str),
         name: &RepositoryName,
+        shown: Option<Shown>,
         access: Access,
     ) -> Result<bool> {
-        Ok(!caller.may_at_most(access, &name.to_string(), Origin::Legacy)
-            && !self.lately_lacked(caller.token_id(), name.owner(), access)
-            && self.may_in_stand_in((secret, access), name.owner(), false).await?)
+        let Some(Shown { is_private, reads, uploads }) = shown else { return Ok(false) };
+        // Its owner may have hidden it here, and then only the right to write there shows anything.
+        let needed = if is_private { access } else { Access::Write };
+        if !if needed == Access::Read { reads } else { uploads } {
+            return Ok(false);
+        }
+        if !caller.may_at_most(needed, &name.to_string(), Origin::Legacy) {
+            // Leave to upload may be for pull requests, which anybody can open in a public one.
+            if !is_private {
+                return Ok(false);
+            }
+            let elsewhere = match self.lately_shown(caller.token_id(), name.owner()) {
+                Some(elsewhere) if !gives(elsewhere, needed) => elsewhere,
+                _ => self.role_in_stand_in(secret, name.owner(), false).await?,
+            };
+            // A right beyond its role is a grant only if the token lacks it elsewhere, or else one answer is stale. And
+            // leave to upload shows something only if the hub withholds it from this token where that may read.
+            if gives(elsewhere, needed)
+                || needed == Access::Write && !gives(elsewhere, Access::Read)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(needed == Access::Read || self.may_commit(secret, name).await?)
     }
 
     /// Whether the caller's record has changed, on a second look at what they may write under an owner in Tessera.

@@ -9,13 +9,14 @@
 use std::time::Duration;
 
 use tessera_catalog::{Kind, Repository};
+use tessera_hub::hide_for_good;
 use tessera_legacy::{self as legacy, Listed};
 use tessera_migration::is_legacy;
 use tokio::time::sleep;
 
 use super::TokenRights;
 use crate::switch::progress::ProgressRecords;
-use crate::{Obstacle, Reason, Result};
+use crate::{Error, Obstacle, Reason, Result};
 
 /// Between the pages of a list, so that a large estate's lap takes longer and asks no more often.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -24,6 +25,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 impl TokenRights {
     /// One lap.
     pub(super) async fn follow_hidings(&self) -> Result<()> {
+        let progress =
+            ProgressRecords { metadata: self.metadata.clone(), catalog: self.catalog.clone() };
         for kind in Kind::ALL {
             let mut cursor = None;
             while !self.orders.is_verified().await? {
@@ -31,9 +34,17 @@ impl TokenRights {
                 let listed = page.items.iter().filter_map(Listed::repository);
                 let closed = Vec::from_iter(listed.filter(|it| it.private || it.gated));
                 let keys = Vec::from_iter(closed.iter().map(|it| self.catalog.name_key(&it.name)));
-                for (theirs, ours) in closed.into_iter().zip(self.metadata.get_many(&keys).await?) {
+                let notes = Vec::from_iter(closed.iter().map(|it| progress.key(&it.name)));
+                let (records, notes) = futures::try_join!(
+                    self.metadata.get_many(&keys),
+                    self.metadata.get_many(&notes)
+                )?;
+                for ((theirs, ours), note) in closed.into_iter().zip(records).zip(notes) {
+                    let was_public =
+                        note.is_some_and(|it| it.value.was_public && !it.value.was_private);
                     if let Some(ours) = ours.map(|it| Repository::read(&theirs.name, it))
-                        && let Err(error) = self.follow_hiding(&ours, theirs).await
+                        && let Err(error) =
+                            self.follow_hiding((&ours, was_public), theirs, &progress).await
                     {
                         tracing::warn!(%error, name = %theirs.name, "cannot hide what the legacy hub hides");
                     }
@@ -46,31 +57,25 @@ impl TokenRights {
         Ok(())
     }
 
-    async fn follow_hiding(&self, named: &Repository, listed: &legacy::Repository) -> Result<()> {
+    async fn follow_hiding(
+        &self,
+        (named, was_public): (&Repository, bool),
+        listed: &legacy::Repository,
+        progress: &ProgressRecords,
+    ) -> Result<()> {
         let name = &listed.name;
-        if named.authority.legacy_id() != Some(&listed.id)
-            || !named.deleted && (named.private || named.gated)
-        {
+        if named.authority.legacy_id() != Some(&listed.id) {
             return Ok(());
         }
-        if !named.authority.is_switched() {
-            return if is_legacy(named) && !named.deleted {
-                self.names.reconcile(name).await.map(drop)
-            } else {
-                Ok(())
-            };
+        if is_legacy(named) && !(named.deleted || named.private || named.gated) {
+            return self.names.reconcile(name).await.map(drop);
         }
-        let progress =
-            ProgressRecords { metadata: self.metadata.clone(), catalog: self.catalog.clone() };
-        if !listed.private
-            || !progress.of(name).await?.is_some_and(|it| it.was_public && !it.was_private)
-        {
+        if !(named.authority.is_switched() && listed.private && was_public) {
             return Ok(());
         }
-        let ours = self.catalog.follow_to_the_end(named.id).await?;
         let is_still_theirs =
             |it: &Repository| it.for_trials().authority.legacy_id() == Some(&listed.id);
-        let Some(ours) = ours.filter(|it| !it.deleted && !it.private && is_still_theirs(it)) else {
+        let Some(ours) = self.catalog.follow(named.id).await?.filter(is_still_theirs) else {
             return Ok(());
         };
         let hiding = vec![Obstacle::new(Reason::Hidden, "")];
@@ -83,8 +88,13 @@ impl TokenRights {
         {
             return Ok(());
         }
-        self.catalog.set_private(&ours, true).await?;
-        tracing::warn!(%name, "it has been made private on the legacy hub directly, and so here too");
+        // If its owner has hidden it here too, there is only that to note.
+        if !ours.private {
+            hide_for_good((&self.names.store, &self.catalog), &ours, Box::pin(async {}))
+                .await
+                .map_err(|_| Error::Unlogged)?;
+            tracing::warn!(%name, "it has been made private on the legacy hub directly, and so here too");
+        }
         match self.catalog.lookup(name).await? {
             Some(now) => progress.note_switch_as_private(&now).await,
             None => Ok(()),

@@ -142,6 +142,7 @@ impl TokenRights {
             };
         if !is_allowed || is_beyond_its_role && !self.may_commit(secret, &repository.name).await? {
             self.permits.last_yes.remove(&question);
+            self.tokens_probed.remove(&(question.0, repository.name.owner().to_owned()));
             drop(first);
             if caller.may(access, &name, Origin::Legacy) {
                 self.doubt(question, secret, repository).await;
@@ -196,13 +197,13 @@ impl TokenRights {
         let was_sampled = |(probe, at): (Probe, Instant)| {
             is_recent(at) && probe.tried.iter().any(|it| it.0 == to.name && it.1 >= Some(access))
         };
-        self.permits.last_yes.get(&(id, to.id, access)).is_some_and(is_recent)
-            || access == Access::Read
-                && !to.authority.is_switched()
-                && self
+        // Whatever the hub has taken from its record since then counts.
+        caller.may_at_most(access, &to.name.to_string(), origin_of(to))
+            && (self.permits.last_yes.get(&(id, to.id, access)).is_some_and(is_recent)
+                || self
                     .tokens_probed
                     .get(&(id, to.name.owner().to_owned()))
-                    .is_some_and(was_sampled)
+                    .is_some_and(was_sampled))
     }
 
     pub(crate) fn is_granted(&self, question: Question) -> bool {

@@ -81,10 +81,21 @@ impl TokenRights {
         {
             return Ok(had);
         }
-        match self.lately_shown(id_of(secret), owner) {
-            Some(shown) if !is_news && shown == had => Ok(shown),
-            _ => self.access_in_stand_in(secret, owner, false).await,
-        }
+        let usual = Some(had.map_or(Role::Limited, Role::Everywhere));
+        let shown = match self.lately_shown(id_of(secret), owner) {
+            Some(shown) if shown.is_none() || !is_news && shown == usual => shown,
+            _ => self.role_in_stand_in(secret, owner, false).await?,
+        };
+        Ok(match shown {
+            Some(Role::Everywhere(role)) => Some(role),
+            Some(Role::Limited) => None,
+            // The hub makes none. A token that has passed its trials had no limit, and keeps what the hub still gives it.
+            None => {
+                let has_passed = token
+                    .is_some_and(|it| it.has_single_losses() || is_news && it.untried().is_none());
+                had.filter(|_| has_passed).min(probe.tried.iter().filter_map(|it| it.1).max())
+            }
+        })
     }
 
     /// Whether the hub's repository of this name has switched, whatever it is called here by now.

@@ -19,7 +19,7 @@ use crate::{CACHED_ITEMS, Error, Result};
 const ANSWER_LIFETIMES: u32 = 20;
 
 /// What a stand-in last showed this node of each token under each owner, and when.
-pub(crate) struct StandIns(Cache<(TokenId, String), (Option<Access>, Instant)>);
+pub(crate) struct StandIns(Cache<(TokenId, String), (Option<Role>, Instant)>);
 
 impl Default for StandIns {
     fn default() -> Self {
@@ -29,14 +29,14 @@ impl Default for StandIns {
 
 #[tessera_runtime::boxed]
 impl TokenRights {
-    /// What the hub would give a token in a new repository of this owner's. It is nothing if the hub does not show that.
+    /// What the hub would give a token in a new repository of this owner's. `None` if it makes none.
     /// If the stand-in `may_stay`, later examinations take it for one of that owner's.
-    pub(super) async fn access_in_stand_in(
+    pub(super) async fn role_in_stand_in(
         &self,
         secret: &str,
         owner: &str,
         may_stay: bool,
-    ) -> Result<Option<Access>> {
+    ) -> Result<Option<Role>> {
         // An older node would show it, and migrate it.
         if !self.orders.is_started().await? || !self.metadata.has_format(FormatLevel::FIVE).await? {
             return Ok(None);
@@ -44,10 +44,7 @@ impl TokenRights {
         // It goes on if its caller leaves, so that the stand-in is deleted.
         let (rights, secret, owner) = (self.clone(), secret.to_owned(), owner.to_owned());
         let asking = tokio::spawn(async move {
-            let shown = match rights.legacy.role_in_stand_in(&secret, &owner, may_stay).await? {
-                Some(Role::Everywhere(access)) => Some(access),
-                Some(Role::Limited) | None => None,
-            };
+            let shown = rights.legacy.role_in_stand_in(&secret, &owner, may_stay).await?;
             rights.stand_ins.0.insert((id_of(&secret), owner), (shown, Instant::now()));
             Ok(shown)
         });
@@ -61,17 +58,17 @@ impl TokenRights {
         owner: &str,
         may_stay: bool,
     ) -> Result<bool> {
-        Ok(self.access_in_stand_in(secret, owner, may_stay).await? >= Some(access))
+        Ok(gives(self.role_in_stand_in(secret, owner, may_stay).await?, access))
     }
 
     /// What a stand-in has lately shown, if there has been one.
-    pub(super) fn lately_shown(&self, token: TokenId, owner: &str) -> Option<Option<Access>> {
+    pub(super) fn lately_shown(&self, token: TokenId, owner: &str) -> Option<Option<Role>> {
         let (shown, at) = self.stand_ins.0.get(&(token, owner.to_owned()))?;
         (at.elapsed() < self.settings.token_lifetime * ANSWER_LIFETIMES).then_some(shown)
     }
 
     pub(super) fn lately_lacked(&self, token: TokenId, owner: &str, access: Access) -> bool {
-        self.lately_shown(token, owner).is_some_and(|shown| shown < Some(access))
+        self.lately_shown(token, owner).is_some_and(|shown| !gives(shown, access))
     }
 
     /// Examines a token again if it is taken to only read under one of these owners for want of a repository to
@@ -136,4 +133,8 @@ impl TokenRights {
             false => own.tried.iter().all(|(_, shown)| *shown < Some(access)),
         })
     }
+}
+
+pub(super) fn gives(role: Option<Role>, access: Access) -> bool {
+    matches!(role, Some(Role::Everywhere(shown)) if shown >= access)
 }

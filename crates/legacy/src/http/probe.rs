@@ -101,11 +101,25 @@ impl HttpHub {
         owner: &str,
         may_stay: bool,
     ) -> Result<Option<Role>> {
-        let name = RepositoryName::within(Kind::Model, &format!("{owner}/{}", new_scratch()));
+        // A token may be for one kind alone. Only the last may stay, once the other has agreed.
+        let first = self.try_in_new(user, (Kind::Dataset, owner), false).await?;
+        let may_stay = may_stay && first.is_none_or(|it| it == Role::Everywhere(Access::Write));
+        let second = self.try_in_new(user, (Kind::Model, owner), may_stay).await?;
+        Ok(second.map(|role| if first.is_none_or(|it| it == role) { role } else { Role::Limited }))
+    }
+
+    async fn try_in_new(
+        &self,
+        user: &Credential,
+        (kind, owner): (Kind, &str),
+        may_stay: bool,
+    ) -> Result<Option<Role>> {
+        let name = RepositoryName::within(kind, &format!("{owner}/{}", new_scratch()));
         let Ok(name) = name else { return Ok(None) };
         let creation = Creation { private: Some(true), options: Default::default(), copy_of: None };
         match self.write(&Credential::Operator, &name, &Write::Create(creation)).await {
             Err(Error::Refused(_)) => return Ok(None),
+            Err(Error::NotSent { reason }) if reason.starts_with("status 429") => return Ok(None),
             made => made?,
         };
         let shown = self.role_in(user, &name).await;

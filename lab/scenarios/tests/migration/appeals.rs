@@ -285,3 +285,50 @@ async fn known_issue_a_token_for_all_of_an_owners_repositories_reads_those_made_
     };
     assert!(is_refused(outcome.await.unwrap()), "known issue");
 }
+
+#[tokio::test]
+async fn only_a_members_grant_writes_after_the_switch_and_it_deletes_nothing() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--reading-members=cat:lab"];
+    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    secret(&world, "lab/a").await?;
+    world.old_model("lab/open").await?;
+    world.switch_all().await?;
+    show(&world, CAT).await?;
+    // As far as any question shows, both may write in both. So it looks if a hub judges a push last of all.
+    let is_either = |_: &_, path: &str| path.contains("/lab/a") || path.contains("/lab/open");
+    let cats = liar.tell(Lie::demoted(CAT, ADA).only(is_either));
+    write_note(&through(&world, CAT, "lab/a"), "mine").await?;
+    ensure!(is_refused(through(&world, CAT, "lab/a").delete().await), "Cat deletes it");
+    cats.end();
+    let _bobs = liar.tell(Lie::demoted(BOB, ADA).only(is_either));
+    for id in ["lab/a", "lab/open"] {
+        ensure!(is_refused(write_note(&through(&world, BOB, id), "mine").await), "Bob writes");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_token_that_the_hub_keeps_out_of_datasets_gets_none_that_is_made_here() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    let ada = world.model("lab/a").client().clone();
+    ada.at(&world.legacy.url).dataset("lab/old").create(true).await?;
+    world.switch_all().await?;
+    ada.dataset("lab/new").create(true).await?;
+    let is_a_dataset = |_: &_, path: &str| path.contains("/datasets");
+    let _models_only = liar.tell(Lie::demoted(CAT, BOB).only(is_a_dataset));
+    show(&world, CAT).await?;
+    ensure!(is_refused(ada.token(CAT).dataset("lab/new").refs().await), "Cat reads it");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_slow_stand_in_does_not_hide_a_repository_from_its_guest() -> Result<()> {
+    let setup = Setup { legacy: &["--guests=bob:lab/a"], ..Setup::default() };
+    let (world, liar) = World::with_liar(setup).await?;
+    secret(&world, "lab/a").await?;
+    world.switch_all().await?;
+    show(&world, BOB).await?;
+    let _slow = liar
+        .tell(Lie::late(Duration::from_secs(5)).only(|_, path| path == "/api/repos/create").once());
+    ensure_readable(&through(&world, BOB, "lab/a")).await
+}

@@ -410,3 +410,20 @@ async fn a_restore_keeps_an_end_that_the_hub_has_stated_since_the_backup() -> Re
     ensure_readable(&world.model("lab/one")).await?;
     ensure_closed(&through(&world, CAT, "lab/one")).await
 }
+
+#[tokio::test]
+async fn hiding_a_repository_sends_the_hub_no_commit_that_it_could_hold() -> Result<()> {
+    let answer = |asked: Asked| async {
+        match asked.path() {
+            path if path.ends_with("/oops/settings") => Ok(axum::Json(json!({})).into_response()),
+            path if path.contains("/oops/commit/") => std::future::pending().await,
+            _ => asked.forward().await,
+        }
+    };
+    let (world, _front) = World::with_front(Setup::default(), answer).await?;
+    let model = world.old_model("ada/oops").await?;
+    let hiding = model.client().request(Method::PUT, &model.api("settings"));
+    let hiding = hiding.json(&json!({ "private": true })).timeout(Duration::from_secs(60));
+    hiding.send().await?.error_for_status()?;
+    Ok(())
+}

@@ -66,3 +66,37 @@ async fn a_limit_on_strangers_holds_up_no_public_read_with_a_new_token() -> Resu
     ensure!(refused.load(SeqCst) == 1, "the hub refused {} requests", refused.load(SeqCst));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_member_whom_the_hub_has_refused_does_not_return_by_his_limit() -> Result<()> {
+    let stage = Arc::new(AtomicUsize::new(0));
+    let shared = stage.clone();
+    let answer = move |asked: Asked| {
+        let is_his = asked.has("authorization", "Bearer hf_cat") && asked.path().contains("/lab/c");
+        let stage = if is_his { shared.load(SeqCst) } else { 0 };
+        async move {
+            match stage {
+                0 => asked.forward().await,
+                1 => {
+                    Ok((StatusCode::NOT_FOUND, [("x-error-code", "RepoNotFound")]).into_response())
+                }
+                _ => too_many(),
+            }
+        }
+    };
+    let nodes = &["--legacy-token-lifetime=1h"];
+    let (world, _front) =
+        World::with_front(Setup { legacy: &["--user=cat:hf_cat:lab"], nodes, bug: None }, answer)
+            .await?;
+    secret(&world, "lab/c").await?;
+    show(&world, CAT).await?;
+    let model = through(&world, CAT, "lab/c");
+    stage.store(1, SeqCst);
+    crate::rights::ensure_closed(&model).await?;
+    stage.store(2, SeqCst);
+    let pointer = lab_driver::Content::from(crate::world::weights(0)).pointer().await;
+    let asking =
+        tokio::time::timeout(std::time::Duration::from_secs(3), model.batch_download(&pointer));
+    ensure!(!matches!(asking.await, Ok(Ok(_))), "he is let in");
+    Ok(())
+}

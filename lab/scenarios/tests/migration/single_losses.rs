@@ -150,3 +150,15 @@ async fn his_role_may_change_afterwards() -> Result<()> {
     until_he_writes(&world, &["lab/b", "cat/here"]).await?;
     ensure_closed(&through(&world, CAT, "lab/a")).await
 }
+
+#[tokio::test]
+async fn he_keeps_the_others_if_the_hub_makes_no_stand_in() -> Result<()> {
+    for status in [403, 429] {
+        let (world, liar) = with_five().await?;
+        let _closed = liar.tell(Lie::refuse(|_, path| path == "/api/repos/create", status, ""));
+        let _taken = take(&liar, "e", BOB);
+        until_refused(&world, "lab/e").await?;
+        until_he_writes(&world, &["lab/a", "cat/here"]).await?;
+    }
+    Ok(())
+}

@@ -138,3 +138,41 @@ async fn what_is_hidden_on_the_hub_directly_is_hidden_here_until_its_owner_publi
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_hiding_on_the_hub_outlasts_a_restore_but_not_its_owners_later_word() -> Result<()> {
+    for is_hidden_here_too in [false, true] {
+        let (mut world, liar, _) = with_a_root(&[]).await?;
+        world.switch_all().await?;
+        crate::restores::back_up(&world).await?;
+        let (model, stranger) = (world.model(ID), world.model(ID).client().anonymous().model(ID));
+        let set_private = |private: bool| {
+            let request = model.client().request(Method::PUT, &model.api("settings"));
+            request.json(&json!({ "private": private })).send()
+        };
+        if is_hidden_here_too {
+            set_private(true).await?.error_for_status()?;
+        }
+        let hide_all = |all: &mut Value| {
+            all.as_array_mut().into_iter().flatten().for_each(|it| it["private"] = json!(true));
+        };
+        let _hidden = liar.tell(hidden());
+        let listings = liar.tell(Lie::edit(|_, path| path == "/api/models", hide_all));
+        listings.told(2).await?;
+        if is_hidden_here_too {
+            set_private(false).await?.error_for_status()?;
+            listings.told(listings.times() + 2).await?;
+            stranger.refs().await?;
+        } else {
+            let is_hidden = async || Ok(is_refused(stranger.refs().await));
+            lab_scenarios::eventually("it is hidden", is_hidden).await?;
+            world.turn_off().await?;
+            crate::restores::restore(&mut world).await?;
+            ensure!(
+                is_refused(world.model(ID).client().anonymous().model(ID).refs().await),
+                "it is public again"
+            );
+        }
+    }
+    Ok(())
+}

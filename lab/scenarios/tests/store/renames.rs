@@ -48,7 +48,10 @@ async fn a_private_repositorys_old_name_is_not_made_public() -> Result<()> {
     let old = scene.ada.model("ada/secret");
     old.create(true).await?;
     assert_eq!(rename(&scene.ada, "ada/secret", NEW).await?, 200);
-    assert_refused(old.create(false).await, 409, "");
+    let job = scene.node.operator.run(&["token", "create", "ada", "--only=ada/secret"]).await?;
+    for client in [scene.ada.clone(), scene.ada.token(job.trim())] {
+        assert_refused(client.model("ada/secret").create(false).await, 409, "");
+    }
     assert_eq!(leads_to(&scene.ada, "ada/secret").await?.as_deref(), Some(NEW));
     Ok(old.create(true).await?)
 }

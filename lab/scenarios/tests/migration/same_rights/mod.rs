@@ -158,6 +158,15 @@ impl Series {
                         .insert(id.to_owned(), Some(*[Read, Write].choose(dice).unwrap()))
                 }
             }
+            // Only a member's grant to write can be told from leave to open a pull request (a known issue), and an
+            // archive hides who could write to it.
+            let is_member = terms.role.is_some();
+            terms
+                .exceptions
+                .values_mut()
+                .filter(|_| !is_member)
+                .for_each(|it| *it = (*it).min(Some(Read)));
+            terms.exceptions.retain(|id, access| id != "lab/d" || access.is_none());
             (user, id.to_owned())
         };
         Vec::from_iter((0..count).map(&mut change))

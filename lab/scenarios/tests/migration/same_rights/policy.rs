@@ -85,10 +85,12 @@ fn subject(asked: &Asked) -> Option<(String, Access)> {
     let parts = Vec::from_iter(path.split('/').skip(1));
     let (owner, name, route) = match parts[..] {
         ["api", "repos", _] => (body["organization"].as_str()?, body["name"].as_str()?, ""),
-        ["api", "models", owner, name] => (owner, name, ""),
-        ["api", "models", owner, name, route, ..] => (owner, name, route),
+        ["api", "models" | "datasets", owner, name] => (owner, name, ""),
+        ["api", "models" | "datasets", owner, name, route, ..] => (owner, name, route),
         ["api" | "storage", ..] => return None,
-        [owner, name, route, ..] => (owner, name.trim_end_matches(".git"), route),
+        ["datasets", owner, name, route, ..] | [owner, name, route, ..] => {
+            (owner, name.trim_end_matches(".git"), route)
+        }
         _ => return None,
     };
     let only_asks =
