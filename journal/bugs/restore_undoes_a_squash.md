@@ -11,7 +11,7 @@ If refs then reach a file that the squash had dropped, and that is not purged, t
 
 **Tests.** `ownership/squashes.rs`.
 
-**Cost.** A squash walks what its refs reach, which its first reader did anyway, and writes 8 bytes for each of those files to every cell, for ever. If no cell takes that, the squash stands and gets a 503.
+**Cost.** A squash walks what its refs reach, which its first reader did anyway, and writes 8 bytes for each of those files to every cell, for ever. At first that could be 3 MB for each squash. Now over 10,000 files are not listed, so a restore makes such a repository private. If no cell takes that, the squash stands and gets a 503.
 A public repository whose files were replaced between the backup and a squash is private after the restore, until its owner publishes it.
 
 **What is left.** A tag or branch that is deleted or forced after the last squash is not logged, so a restore serves what only that had reached. Squashing once more logs it. Those who may read a private repository see what its refs reach again. Squashes by earlier releases are in no log, and 0.4 takes the new entry for a damaged one, so its restore asks.

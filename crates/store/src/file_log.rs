@@ -108,12 +108,13 @@ pub struct Squash {
 }
 
 impl Squash {
-    /// So many make an entry of three megabytes. Any others count as dropped.
-    const MOST_KEPT: usize = 400_000;
+    /// So many take 80 kB, for ever. If there are more, none is listed, and all count as dropped.
+    const MOST_KEPT: usize = 10_000;
 
     /// One after which refs reach these files.
     pub fn new(branch: &str, commit: [u8; 20], reached: &BTreeSet<Sha256>) -> Self {
-        let kept = reached.iter().take(Self::MOST_KEPT).map(Self::start_of).collect();
+        let listed = Some(reached).filter(|it| it.len() <= Self::MOST_KEPT);
+        let kept = listed.into_iter().flatten().map(Self::start_of).collect();
         Self { branch: branch.to_owned(), commit, kept }
     }
 
@@ -377,4 +378,19 @@ fn encode(events: &[FileEvent]) -> Bytes {
 fn decode(entry: &[u8]) -> Option<Vec<FileEvent>> {
     let (hash, body) = entry.split_first_chunk()?;
     (Sha256::of(body).as_bytes() == hash).then(|| postcard::from_bytes(body).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_entry_of_a_squash_is_small_however_many_files_it_keeps() {
+        for (count, are_listed) in [(10_000_u32, true), (20_000, false)] {
+            let files = BTreeSet::from_iter((0..count).map(|it| Sha256::of(&it.to_be_bytes())));
+            let squash = Squash::new("main", [0; 20], &files);
+            assert!(postcard::to_extend(&squash, Vec::new()).unwrap().len() < 81_000);
+            assert!(files.iter().all(|it| squash.has_kept(it) == are_listed));
+        }
+    }
 }
