@@ -14,4 +14,4 @@
 
 **What remains.** A key's record does not say which bucket it came with. If the store has taken over a bucket that the node does not name, the earlier key may be that one's, so the worker only logs the command that revokes it. A store that has left its legacy server has nobody to ask.
 
-**Since then.** From format level six, a worker records the buckets that its key came with, so the key ends beside other buckets too. A new key gets the limits of the earlier ones of the same buckets before it works. The test is `a_legacy_key_is_replaced_beside_another_bucket_and_hands_its_limit_on`.
+**Since then.** From format level six, a worker records the buckets that its key came with, so the key ends beside other buckets too. A new key gets the limits of the earlier ones that had none but its buckets, before it works. To demand the same buckets first let a key that came with one more lose them (`new_key_with_another_bucket_loses_its_limits`). The test is `a_legacy_key_is_replaced_beside_another_bucket_and_hands_its_limit_on`.

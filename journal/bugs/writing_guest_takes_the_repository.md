@@ -6,6 +6,6 @@
 
 **Cause.** The hub was asked only about a commit.
 
-**Fix.** A deletion, a move, a purge or a publication needs the role.
+**Fix.** No appeal covers a deletion, a move, a purge or a setting. And `org remove` now fails while the hub still lets that user in as a guest, where it had said that he was out.
 
 **Test.** `only_a_members_grant_writes_after_the_switch_and_it_deletes_nothing`.

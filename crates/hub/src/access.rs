@@ -141,16 +141,7 @@ impl Hub {
     ) -> Result<Repository> {
         let opened = self.open(caller, name, Access::Write).await?;
         let Some(upstream) = self.upstream() else { return Ok(opened) };
-        // The hub has not been asked whether a grant to commit covers this too.
-        if self.may_appeal(caller, &opened)
-            && !self.as_of_now(caller).await?.may_at_most(
-                Access::Write,
-                &name.to_string(),
-                origin_of(&opened),
-            )
-        {
-            return Err(Error::MayNotWrite(name.clone()));
-        }
+        self.require_more_than_an_appeal(caller, &opened).await?;
         self.confirm_token(caller, &opened).await?;
         upstream.forget_permit_to_write(caller.token_id(), opened.id);
         self.admit(caller, name, Some(opened), Access::Write).await

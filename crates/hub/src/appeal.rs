@@ -6,7 +6,7 @@ use tessera_accounts::{Access, Caller};
 use tessera_catalog::{Repository, RepositoryName};
 use tessera_runtime::phase::{Phase, timed};
 
-use crate::access::{follows_the_hub, origin_of};
+use crate::access::{follows_the_hub, may, origin_of};
 use crate::{Error, Hub, Result, hold};
 
 #[tessera_runtime::boxed]
@@ -46,6 +46,21 @@ impl Hub {
             Err(hidden) if hidden.is_refusal() => hidden,
             Err(_) => refusal,
         })
+    }
+
+    /// Refuses a writer who has opened a repository only by an appeal. The hub was asked about a commit, and not
+    /// about a deletion, a move, a purge or a setting.
+    pub(crate) async fn require_more_than_an_appeal(
+        &self,
+        caller: &Caller,
+        opened: &Repository,
+    ) -> Result<()> {
+        if self.may_appeal(caller, opened)
+            && !may(&self.as_of_now(caller).await?, Access::Write, opened)
+        {
+            return Err(Error::MayNotWrite(opened.name.clone()));
+        }
+        Ok(())
     }
 
     /// The caller with their present rights, if a second look has shown that they may write more under this name's owner.

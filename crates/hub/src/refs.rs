@@ -122,6 +122,7 @@ impl Hub {
         branch: &str,
     ) -> Result<()> {
         let repository = self.open_switched(caller, name, Access::Write).await?;
+        self.require_more_than_an_appeal(caller, &repository).await?;
         let branch = branch.strip_prefix("refs/heads/").unwrap_or(branch);
         hold(|| self.catalog.set_default_branch(&repository, branch)).await
     }
@@ -138,6 +139,7 @@ impl Hub {
             return Err(too_large("a commit's message", "128 KiB", "put the rest in a file"));
         }
         let repository = self.open_history(caller, name, Access::Write).await?;
+        self.require_more_than_an_appeal(caller, &repository).await?;
         let new = (branch.strip_prefix("refs/heads/").unwrap_or(branch), CommitId::random());
         // One that drops nothing could be repeated for ever.
         let branch = format!("refs/heads/{}", new.0);

@@ -175,6 +175,7 @@ impl Hub {
         private: bool,
     ) -> Result<()> {
         let repository = self.open_switched(caller, name, Access::Write).await?;
+        self.require_more_than_an_appeal(caller, &repository).await?;
         if !private {
             if hold(|| self.catalog.has_keys(name, repository.id)).await? {
                 return Err(CatalogError::OnlyKeys.into());

@@ -4,7 +4,7 @@
 //! user can change there, and would miss every credential that only the hub can judge.
 
 use tessera_accounts::{Access, TokenId};
-use tessera_legacy::Role;
+use tessera_legacy::{Credential, Role};
 
 use super::TokenRights;
 use crate::attachment::turned_off::CLAIM_TIMEOUT;
@@ -36,7 +36,15 @@ impl Migration {
             let is_needed = Attachment::is_needed(&rights.metadata).await?;
             return Ok(if is_needed { Agreement::Unknown } else { Agreement::Needless });
         }
-        for entry in rights.kept_tokens.of(user).await? {
+        let entries = rights.kept_tokens.of(user).await?;
+        for entry in &entries {
+            if let Some(secret) = rights.accounts.recall(&entry.token)
+                && rights.is_still_a_guest((entry.token.id, &secret), organisation, most).await?
+            {
+                return Ok(Agreement::Refused);
+            }
+        }
+        for entry in entries {
             let Some(secret) = rights.accounts.recall(&entry.token) else { continue };
             match rights.role_shown_by((entry.token.id, &secret), organisation, user).await {
                 Ok(Some((least, _))) if least > most => return Ok(Agreement::Refused),
@@ -52,6 +60,25 @@ impl Migration {
 }
 
 impl TokenRights {
+    /// Whether the hub still gives a token more than this in a repository where it has been seen to pass its role.
+    async fn is_still_a_guest(
+        &self,
+        (id, secret): (TokenId, &str),
+        owner: &str,
+        most: Option<Access>,
+    ) -> Result<bool> {
+        let user = Credential::User(secret.to_owned());
+        for (name, access) in self.exceptions.places_of(owner, id).await? {
+            if Some(access) > most
+                && self.legacy.allows(&user, &name, access).await?
+                && !self.legacy.allows(&Credential::Anonymous, &name, access).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The lowest and the highest that a user's role may be. `None` if the token shows nothing of it.
     async fn role_shown_by(
         &self,

@@ -4,6 +4,8 @@
 //! do more in one repository than its user's role gives. Each is listed under the owner
 //! concerned, so a switch finds them with one read. A missing entry can only cost a token its rights.
 
+use std::future::ready;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tessera_accounts::{Access, Accounts, Origin, TokenId};
@@ -112,6 +114,27 @@ impl Exceptions {
             let why = "only the legacy hub knows what these tokens may do";
             Obstacle::new(Reason::UnknownRights, format!("{why}: {}", named.join(", ")))
         }))
+    }
+
+    /// The repositories of this owner's in which a token has been noted as a guest, each with its access.
+    pub(crate) async fn places_of(
+        &self,
+        owner: &str,
+        token: TokenId,
+    ) -> Result<Vec<(RepositoryName, Access)>> {
+        let all = Key::<Exception>::new(self.metadata.partition_of(owner.as_bytes()))
+            .with(owner)
+            .with([0]);
+        let place = |key: Key<Exception>| {
+            let name = key.suffix().split(|byte| *byte == 0).nth(1)?;
+            let name: RepositoryName = str::from_utf8(name).ok()?.parse().ok()?;
+            let writes = key == self.guest_key(&name, token, Access::Write);
+            Some((name, if writes { Access::Write } else { Access::Read }))
+        };
+        let entries = self.metadata.scan_all(all);
+        let places = entries
+            .try_filter_map(|(key, it)| ready(Ok(place(key).filter(|_| it.value.token == token))));
+        Ok(places.try_collect().await?)
     }
 
     async fn note(&self, key: Key<Exception>, token: TokenId) -> Result<()> {

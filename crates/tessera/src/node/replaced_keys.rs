@@ -44,7 +44,7 @@ impl ReplacedKeys {
             if let Some(earlier) = self.accounts.token(token).await?.filter(|it| it.user == owner)
                 && let most = (Scope { expires: None, ..earlier.scope })
                 && most != Scope::everything()
-                && self.buckets_of(&id).await? == self.given_names()
+                && self.buckets_of(&id).await?.is_subset(&self.given_names())
             {
                 let new = self.accounts.adopt_access_key(owner, present).await?;
                 self.accounts.limit_access_key_again(new, &most).await?;

@@ -42,6 +42,8 @@ async fn a_guest_and_a_narrow_token_that_come_after_the_switch_work_and_keep_the
     write_note(&through(&world, CAT, "lab/a"), "mine").await?;
     ensure!(is_refused(write_note(&through(&world, BOB, "lab/b"), "mine").await), "a guest writes");
 
+    let removal = world.gateway.operator.run(&["org", "remove", "lab", "bob"]).await;
+    ensure!(removal.is_err(), "the guest is said to be out");
     ensure_refused(
         world.migrate(&["verify"]).await,
         &["unknown-rights", &id_of(CAT), &id_of(BOB)],
@@ -299,6 +301,12 @@ async fn only_a_members_grant_writes_after_the_switch_and_it_deletes_nothing() -
     let cats = liar.tell(Lie::demoted(CAT, ADA).only(is_either));
     write_note(&through(&world, CAT, "lab/a"), "mine").await?;
     ensure!(is_refused(through(&world, CAT, "lab/a").delete().await), "Cat deletes it");
+    let model = through(&world, CAT, "lab/a");
+    let hiding = model
+        .client()
+        .request(Method::PUT, &model.api("settings"))
+        .json(&json!({ "private": true }));
+    assert_eq!(hiding.send().await?.status(), 403);
     cats.end();
     let _bobs = liar.tell(Lie::demoted(BOB, ADA).only(is_either));
     for id in ["lab/a", "lab/open"] {

@@ -161,8 +161,8 @@ async fn a_legacy_key_is_replaced_beside_another_bucket_and_hands_its_limit_on()
             .env("TESSERA_LEGACY_ACCESS_KEY_ID", key[0])
             .env("TESSERA_LEGACY_SECRET_ACCESS_KEY", key[1])
     };
-    let _replacing = in_front_of("weights:0", "--roles=gateway").start().await?;
-    let _other = in_front_of("other:0", "--roles=gateway").start().await?;
+    let both = in_front_of("weights:0", "--roles=gateway").args(&["--legacy-bucket=other:0"]);
+    let _with_another_bucket = both.start().await?;
     let second = Site::with(in_front_of("weights:0", "--roles=gateway,worker")).await?;
     site.endpoint = second.endpoint.clone();
     let is_refused = async || {
