@@ -329,7 +329,7 @@ paths:
       responses:
         "200":
           description: Done. A repository's blocked files stay behind, and with `give_up` its lost ones
-          content: { application/json: { schema: { type: object, properties: { blocked: { type: array, items: { type: string } }, lost: { type: array, items: { type: object, properties: { sha256: { type: string }, path: { type: [string, "null"] } } } }, doubted_tokens: { type: array, items: { type: string } } } } } }
+          content: { application/json: { schema: { type: object, properties: { blocked: { type: array, items: { type: string } }, lost: { type: array, items: { type: object, properties: { sha256: { type: string }, path: { type: [string, "null"] } } } }, is_unverified: { type: boolean }, doubted_tokens: { type: array, items: { type: string } } } } } }
         default: { $ref: "#/components/responses/Error" }
   /api/usage:
     get:
