@@ -98,6 +98,8 @@ The testers and reviewers that these pages name are models.
 | | [When a name changes hands](names-change-hands.md), [stating what `verify` cannot see](stating-what-is-unseen.md) | |
 | | [The hub gives its users' roles](the-hub-gives-roles.md), [passing on only what is listed](only-what-is-listed.md) | |
 | | [Trying the legacy hub once](trying-the-hub.md) | |
+| | [A switch that readers do not wait for](quiet-seals.md) | That every read can be compared with the import. |
+| | [The hub's answer decides](the-hubs-answer-decides.md) | That a right to commit is a member's whole right to write. |
 | | [Serving git](serving-git.md) | That commits without git's ids were a corner that could be refused. |
 | | [Git's view of large files](git-attributes.md), [exports and verdicts](export-and-verdicts.md) | |
 | | [Git's speed](git-speed.md) | That a long clone waited for its small reads. |
@@ -186,5 +188,8 @@ The testers and reviewers that these pages name are models.
 | | [Checking own disks from outside](own-disks-checks.md) | That stopping the nodes stops all writes. |
 | | [Every run of the fault tests](fault-runs.md), [the check of release 0.4](release-0.4-check.md), [why no long copy was seen to resume](resumed-copies-under-load.md) | |
 | | [The first fixes after release 0.4](fixes-after-0.4.md) | That a fix whose script and control hold breaks nothing. |
+| | [Tests that draw their own steps](random-tests.md) | That a slow link stands for a slow disk. |
+| | [The promises on 240 machines](promises-on-many-machines.md) | |
+| | [The older bugs, and what their fixes broke](older-bugs.md) | |
 | | [Bugs that were said to have no fix](no-fix.md) | That nothing can be done if two cases look alike. |
 | | [Every bug that was found](bugs.md) | |

@@ -77,6 +77,9 @@ impl FormatLevel {
     /// - the heads that exports were about to send, and the time of the legacy hub's last answer about a token
     /// - each owner's swept list, landmark and last noted list, the index of limited members, and a token's marks of its key and of single losses
     /// - the start at which each disk was last compared, and the doubts of copies
+    /// - quiet seals, the mark that the legacy hub has git, and a bucket's delete markers
+    /// - the logs' entries of squashes, lifted blocks, orders not to switch, and tokens' ends and single losses
+    /// - the marks that a verdict has been given and that old tombstones have been restated, and each legacy access key's buckets
     pub const SIX: Self = Self(6);
 
     /// The level of the oldest release that this one can run beside. Below it, a store is only opened,
