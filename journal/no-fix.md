@@ -3,6 +3,7 @@
 ## Those of 0.4
 
 This is a model's classification of every loss, wrong answer and hole in [the known issues](../docs/known-issues.md). It rests on reading, and on the tests that it names. The rule for an argument is [below](#an-earlier-review).
+The tables are as they were written. Many entries [have been fixed or tried since](older-bugs.md).
 
 ### With a fix left to try
 

@@ -1,0 +1,64 @@
+# The older bugs, and what their fixes broke
+
+The journal and the manual of release 0.4 owned to 115 bugs, which a model listed by reading, as A1 to K8. This page says what became of each, and what the tests of those fixes found.
+Each fix has its page in [`bugs/`](bugs), and [the known issues](../docs/known-issues.md) describe what is left.
+
+## The entries
+
+A1, A2, A4, A7, C1, C2, D1, E1, E9, G1, H1, H2, I1 and I2 were taken with [the first fixes](fixes-after-0.4.md), and B1, B2 and B9 in part.
+
+| Outcome | Entries |
+|---|---|
+| Fixed | A3, A8, A9, B5, B6, B12, B13, C7, C8, D3, D4, D7, E3, E5, E15, F6, F14, F16, K8 |
+| Narrowed | A4, A6, A10, B2, B3, B4, C3, C4, D8, D9, D10, D11, E4, E8, E14, E16, F7, F9, F11, F12, F13, H3 to H7, H12, H13, H14, J1, K2, K3 |
+| Tried, and failed | K4, K5, K6: each refusal stopped stock clients' ordinary use. A prune that spares a second uploader's file was built and undone, since `upload_large_folder` looks the same. |
+| Argued against, and not tried | A5, B11, C5, C6, C9, D6, E12, F3, F8, F10, H8's `*`, J2, K1, K7, and D10 for S3 keys and buckets |
+| Left by decision | D2 and D5 would be features. E2, E6, F1, F2 and F4 keep their defaults. B10 only got a narrower promise. |
+| No time | B7, B8, B14, E7, E10, E11, E13, E17, F5, F15, G3, G6, G7, H9, H10, H11, I3, I4, I5, J3, J4, and the rest of B1, B9, E9 and I2 |
+
+G2, G4 and G5 were measured again, [on 500 machines](where-the-time-goes.md) and [on 240 under faults](promises-on-many-machines.md).
+An argument is not an attempt. Those of the fourth row are in each bug's page, and nobody else has read them.
+
+## What the tests found
+
+| Test | Of | Finds | Made by our fixes |
+|---|---|---|---|
+| The promises, and the core at its limits | The code before these fixes | 4 | 1 |
+| Git, export and our client | The same | 10 | 1 |
+| Backup, restore and upgrade | The same | 5 | 3 |
+| Downloads and the guards for stock clients | These fixes | 5 | 3 |
+| The switch, `verify` and export | These fixes | 7 | 7 |
+| Restores, quotas, disks and TLS | These fixes | 6 | 5 |
+| Legacy rights | These fixes | 10 | 7 |
+
+**Of the 28 finds in these fixes, 22 were our own doing,** although [we knew the three usual causes](fixes-after-0.4.md#what-the-tests-found). Five were new holes in rights. They came from taking the hub's yes to one narrow question for a yes to everything.
+The fixes of those finds have had no test but their own. By these figures they have bugs.
+
+An export of one sparse file of 200 GB, with each side killed once, took 314 s and 39 MB of memory. It resumes by file, and not by part.
+
+## Costs
+
+None of these was timed alone.
+
+- The first range of an uncopied file waits for all of it. A read of 8 bytes by `HfFileSystem` gave up after 378 s, which at 100 MB/s is any file of over 38 GB. The main job's benchmark still sets `--legacy-check-size`, so its figures do not include this.
+- `tessera pull` waits for its disk. Completing an upload in parts reads each seam twice.
+- On a slow hub, a switch holds writes for up to 100 s. A read that cannot be compared with the import can wait 8 s, so the bound of one second is not absolute.
+- A public repository that is routinely overwritten and squashed is private after a restore.
+
+## Tests that changed
+
+- `BUG_SWITCH_ON_STATE` now also turns quiet seals off, since the import before such a seal hid it, and the search for it timed out.
+- Four tests of ranges set `--legacy-check-size`, and one new test covers the default.
+- The test of a copy onto itself accepts a refusal, and still demands that the file is kept.
+- A fine-grained token now keeps its rights until the hub is off, so its test asks less until then. The test of an undelete after 0.3 lost its half about tokens that were seen later, which are now all doubted.
+- Torture and the recorder no longer restart the disk servers in a restore. The recorder no longer excuses a clone or a push that meets its switch, or a restore that is in doubt although every write was answered.
+
+Second readers checked all but the first of these, and found the others as strict, apart from the ranges and the tokens.
+Still looser than before 0.4: `markers` follows the guide's `--give-up`, `zones` gives a lost zone up, unseen damage stays on one disk, and the simulation of disks has no restore and a thirtieth of the schedules.
+`keepers` can do too little: one run moved 6 MB through keepers and another 30, against a floor of 20 and 0.4's 253.
+
+## Not checked
+
+- Most new tests of the switch, rights and disks were not run on the unfixed code. Their scripts failed there. D3, D4, F6, F7, F11 and F14 were fixed without being reproduced first.
+- Two causes of pulls that wait for one slow reading were reproduced on a made-up hub and fixed. Nothing shows that they were the cause on 500 machines.
+- The recorder's acts `guards` and `disasters` add nine promises. It still lacks those about unmounted and foreign disks, `--lose-data`, moves between engines, the guard, rollbacks, export's refusals, atomic pushes, hidden keys, lost cells, `org remove` and untested tokens.
