@@ -59,6 +59,7 @@ Still looser than before 0.4: `markers` follows the guide's `--give-up`, `zones`
 
 ## Not checked
 
+- The comparison of rights with the hub's retries a difference for 60 s, and leaves out three known ones. A real Gitea serves none of the Hub's API, so there was nothing to compare.
 - Most new tests of the switch, rights and disks were not run on the unfixed code. Their scripts failed there. D3, D4, F6, F7, F11 and F14 were fixed without being reproduced first.
 - Two causes of pulls that wait for one slow reading were reproduced on a made-up hub and fixed. Nothing shows that they were the cause on 500 machines.
 - The recorder's acts `guards` and `disasters` add nine promises. It still lacks those about unmounted and foreign disks, `--lose-data`, moves between engines, the guard, rollbacks, export's refusals, atomic pushes, hidden keys, lost cells, `org remove` and untested tokens.
