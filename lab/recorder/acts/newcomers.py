@@ -69,7 +69,7 @@ def try_everything(lea: Owner, user: Owner) -> None:
     tries = [(repo, right, access) for repo, right in zip(REPOS, KINDS[kind][1:], strict=True) for access in ("read", "write")]
     for repo, right, access in user.rng.sample(tries, len(tries)):
         is_allowed = right in (access, "write")
-        # Once a token is found to have an unknown limit, it needs the hub's yes in what has switched. It gets a 503 until it has been tried.
+        # Once a token is found to have an unknown limit, it needs the hub's yes in what has switched. It gets a 503 until it is tried.
         known = is_allowed and "a token with a limit that the hub does not state was refused what the hub allows it"
         with user.noting(tolerated=[403, 404, 503] if kind == "narrow" else [], known=known):
             if access == "read":
