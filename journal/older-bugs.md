@@ -30,9 +30,10 @@ An argument is not an attempt. Those of the fourth row are in each bug's page, a
 | The switch, `verify` and export | These fixes | 7 | 7 |
 | Restores, quotas, disks and TLS | These fixes | 6 | 5 |
 | Legacy rights | These fixes | 10 | 7 |
+| Legacy rights again | The fixes of those finds | 6 | 5 |
 
-**Of the 28 finds in these fixes, 22 were our own doing,** although [we knew the three usual causes](fixes-after-0.4.md#what-the-tests-found). Five were new holes in rights. They came from taking the hub's yes to one narrow question for a yes to everything.
-The fixes of those finds have had no test but their own. By these figures they have bugs.
+**Of the 34 finds in these fixes, 27 were our own doing,** although [we knew the three usual causes](fixes-after-0.4.md#what-the-tests-found). Ten were new holes in rights. They came from taking the hub's yes to one narrow question for a yes to everything.
+The last fixes, of rights and of all the other finds, have had no test but their own. By these figures they have bugs.
 
 An export of one sparse file of 200 GB, with each side killed once, took 314 s and 39 MB of memory. It resumes by file, and not by part.
 
@@ -47,13 +48,13 @@ None of these was timed alone.
 
 ## Tests that changed
 
-- `BUG_SWITCH_ON_STATE` now also turns quiet seals off, since the import before such a seal hid it, and the search for it timed out.
+- In the simulation, `BUG_SWITCH_ON_STATE` also turns quiet seals off. The import before such a seal hid it, and the search for it timed out. We first did so in the scenario too, which a second reader found looser, so that one now aims past the import.
 - Four tests of ranges set `--legacy-check-size`, and one new test covers the default.
 - The test of a copy onto itself accepts a refusal, and still demands that the file is kept.
 - A fine-grained token now keeps its rights until the hub is off, so its test asks less until then. The test of an undelete after 0.3 lost its half about tokens that were seen later, which are now all doubted.
 - Torture and the recorder no longer restart the disk servers in a restore. The recorder no longer excuses a clone or a push that meets its switch, or a restore that is in doubt although every write was answered.
 
-Second readers checked all but the first of these, and found the others as strict, apart from the ranges and the tokens.
+Second readers found the others as strict, apart from the ranges and the tokens.
 Still looser than before 0.4: `markers` follows the guide's `--give-up`, `zones` gives a lost zone up, unseen damage stays on one disk, and the simulation of disks has no restore and a thirtieth of the schedules.
 `keepers` can do too little: one run moved 6 MB through keepers and another 30, against a floor of 20 and 0.4's 253.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Once the patience has stopped doubling, the worker holds writes between seals too, with the record that already held passed writes for a marker. It does so for three seals in a row, and a write waits for at most 48 s. Only timers changed, so no model did.
 
-**Test.** `migration::switch::once_seals_get_no_more_time_a_break_lets_no_write_in`.
+**Test.** `migration::switch::writes_are_held_for_as_long_as_the_worker_needs`.
 
 **Cost.** A write to a repository whose seal has been broken three times makes one more metadata read. If its worker dies during a hold, it waits for up to 25 s.
 

@@ -8,4 +8,4 @@
 
 **Fix.** [Quiet seals](../quiet-seals.md), whose page has the runs and the costs.
 
-**Test.** `lab/scenarios/tests/migration/quiet_seals.rs`. The import before a quiet seal nearly always hides the planted `BUG_SWITCH_ON_STATE`, which a search of some minutes no longer caught. So that plant also turns quiet seals off.
+**Test.** `lab/scenarios/tests/migration/quiet_seals.rs`. The import before a quiet seal nearly always hides the planted `BUG_SWITCH_ON_STATE`, which a search of some minutes no longer caught. So in the simulation that plant also turns quiet seals off. In `anyone_kept_waiting_breaks_the_seal_and_its_worker_cannot_use_the_next` they stay on, and the third write lands after that import.

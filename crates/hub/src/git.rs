@@ -118,6 +118,8 @@ impl Hub {
         pack: Spool,
     ) -> Result<Vec<Option<String>>> {
         self.require_writer(caller, repository).await?;
+        // A push may delete a branch, or drop its history.
+        self.require_more_than_an_appeal(caller, repository).await?;
         let growth = match commands.updates.iter().all(|it| it.new.is_none()) {
             true => Growth::Removal,
             // `git rm` brings no more, and nor does a push that puts a branch back.

@@ -162,7 +162,10 @@ impl Hub {
         old: &RefName,
     ) -> Result<()> {
         match self.forward_ref_change(caller, name, Write::DeleteRef(old.clone())).await? {
-            Some(repository) => hold(|| self.catalog.delete_ref(&repository, old)).await,
+            Some(repository) => {
+                self.require_more_than_an_appeal(caller, &repository).await?;
+                hold(|| self.catalog.delete_ref(&repository, old)).await
+            }
             None => Ok(()),
         }
     }

@@ -176,11 +176,11 @@ pub fn is_sealed(repository: &Repository) -> bool {
 /// Whether a seal of it has been broken, so that an import under a seal would take too long. Its writes are then
 /// held while the last of them are imported, and it switches only by a *quiet* seal, which finds nothing new.
 pub fn needs_quiet(repository: &Repository) -> bool {
-    // The import before a quiet seal would nearly always hide that bug, and no promise may rest on it.
+    // The import before a quiet seal would nearly always hide that bug from a random search. A scenario aims past it.
     matches!(
         repository.authority,
         Authority::Legacy { breaks: 1.., .. } | Authority::Sealed { breaks: 1.., .. }
-    ) && !fault::planted("BUG_SWITCH_ON_STATE")
+    ) && !(fault::planted("BUG_SWITCH_ON_STATE") && tessera_runtime::simulation::is_active())
 }
 
 /// Whether there is a record, and it gives Tessera authority.

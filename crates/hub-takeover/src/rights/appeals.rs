@@ -59,7 +59,10 @@ impl TokenRights {
         };
         // From here on the caller may know that it exists, so a failure is told.
         if !self.is_borne_out((caller, secret), &theirs.name, shown, access).await? {
-            self.appealed.forget(question);
+            // Whoever may not read may not write.
+            for lost in [access, Access::Write] {
+                self.appealed.forget((id, ours.id, lost));
+            }
             return Ok(false);
         }
         self.exceptions.note_guest(&theirs.name, id, access).await?;
@@ -99,29 +102,24 @@ impl TokenRights {
         access: Access,
     ) -> Result<bool> {
         let Some(Shown { is_private, reads, uploads }) = shown else { return Ok(false) };
-        // Its owner may have hidden it here, and then only the right to write there shows anything.
-        let needed = if is_private { access } else { Access::Write };
-        if !if needed == Access::Read { reads } else { uploads } {
+        // Anybody may read a public one, and leave to upload there may be for pull requests.
+        if !is_private || !if access == Access::Read { reads } else { uploads } {
             return Ok(false);
         }
-        if !caller.may_at_most(needed, &name.to_string(), Origin::Legacy) {
-            // Leave to upload may be for pull requests, which anybody can open in a public one.
-            if !is_private {
-                return Ok(false);
-            }
+        if !caller.may_at_most(access, &name.to_string(), Origin::Legacy) {
             let elsewhere = match self.lately_shown(caller.token_id(), name.owner()) {
-                Some(elsewhere) if !gives(elsewhere, needed) => elsewhere,
+                Some(elsewhere) if !gives(elsewhere, access) => elsewhere,
                 _ => self.role_in_stand_in(secret, name.owner(), false).await?,
             };
             // A right beyond its role is a grant only if the token lacks it elsewhere, or else one answer is stale. And
             // leave to upload shows something only if the hub withholds it from this token where that may read.
-            if gives(elsewhere, needed)
-                || needed == Access::Write && !gives(elsewhere, Access::Read)
+            if gives(elsewhere, access)
+                || access == Access::Write && !gives(elsewhere, Access::Read)
             {
                 return Ok(false);
             }
         }
-        Ok(needed == Access::Read || self.may_commit(secret, name).await?)
+        Ok(access == Access::Read || self.may_commit(secret, name).await?)
     }
 
     /// Whether the caller's record has changed, on a second look at what they may write under an owner in Tessera.

@@ -129,7 +129,11 @@ impl TokenRights {
         // A user whose role has changed keeps what is her own.
         let (access, (user, own)) = (token.scope.access, &probes[0]);
         Ok(match own.tried.is_empty() {
-            true => !self.may_in_stand_in((secret, access), user, false).await?,
+            // If the hub makes no stand-in, nothing shows that it is closed.
+            true => {
+                let shown = self.role_in_stand_in(secret, user, false).await?;
+                shown.is_some() && !gives(shown, access)
+            }
             false => own.tried.iter().all(|(_, shown)| *shown < Some(access)),
         })
     }

@@ -102,9 +102,15 @@ impl HttpHub {
         may_stay: bool,
     ) -> Result<Option<Role>> {
         // A token may be for one kind alone. Only the last may stay, once the other has agreed.
-        let first = self.try_in_new(user, (Kind::Dataset, owner), false).await?;
-        let may_stay = may_stay && first.is_none_or(|it| it == Role::Everywhere(Access::Write));
-        let second = self.try_in_new(user, (Kind::Model, owner), may_stay).await?;
+        let first = self.try_in_new(user, (Kind::Dataset, owner), false).await;
+        let agrees = matches!(first, Ok(None | Some(Role::Everywhere(Access::Write))));
+        let second = self.try_in_new(user, (Kind::Model, owner), may_stay && agrees).await;
+        // A hub that makes one kind and puts off the other will make that too, so it is asked again.
+        let is_put_off = |it: &Result<_>| matches!(it, Err(Error::NotSent { reason }) if reason.starts_with("status 429"));
+        if is_put_off(&first) && is_put_off(&second) {
+            return Ok(None);
+        }
+        let (first, second) = (first?, second?);
         Ok(second.map(|role| if first.is_none_or(|it| it == role) { role } else { Role::Limited }))
     }
 
@@ -119,7 +125,6 @@ impl HttpHub {
         let creation = Creation { private: Some(true), options: Default::default(), copy_of: None };
         match self.write(&Credential::Operator, &name, &Write::Create(creation)).await {
             Err(Error::Refused(_)) => return Ok(None),
-            Err(Error::NotSent { reason }) if reason.starts_with("status 429") => return Ok(None),
             made => made?,
         };
         let shown = self.role_in(user, &name).await;
@@ -128,7 +133,8 @@ impl HttpHub {
         }
         match shown? {
             Shown::Nothing => Err(Error::unknown("it denies a repository that it has just made")),
-            shown => Ok(shown.role()),
+            Shown::Archived => Ok(Some(Role::Everywhere(Access::Read))),
+            Shown::Role(role) => Ok(Some(role)),
         }
     }
 

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use axum::response::IntoResponse;
 use lab_cluster::{LEGACY_TOKEN, Lie};
 use lab_driver::Client;
-use lab_scenarios::eventually;
+use lab_scenarios::{GitClone, eventually};
 use reqwest::{Method, StatusCode};
 use serde_json::json;
 
@@ -307,6 +307,10 @@ async fn only_a_members_grant_writes_after_the_switch_and_it_deletes_nothing() -
         .request(Method::PUT, &model.api("settings"))
         .json(&json!({ "private": true }));
     assert_eq!(hiding.send().await?.status(), 403);
+    world.model("lab/a").create_branch("side", "main").await?;
+    ensure!(is_refused(model.delete_branch("side").await), "Cat deletes a branch");
+    let clone = GitClone::new(&world.gateway, "lab/a", CAT, "").await?;
+    ensure!(clone.run("git push -qf origin HEAD~:main").await.is_err(), "Cat forces a push");
     cats.end();
     let _bobs = liar.tell(Lie::demoted(BOB, ADA).only(is_either));
     for id in ["lab/a", "lab/open"] {
@@ -326,6 +330,73 @@ async fn a_token_that_the_hub_keeps_out_of_datasets_gets_none_that_is_made_here(
     let _models_only = liar.tell(Lie::demoted(CAT, BOB).only(is_a_dataset));
     show(&world, CAT).await?;
     ensure!(is_refused(ada.token(CAT).dataset("lab/new").refs().await), "Cat reads it");
+    Ok(())
+}
+
+#[tokio::test]
+async fn nor_does_it_if_the_hub_puts_one_stand_in_off() -> Result<()> {
+    let (world, liar) = with_three().await?;
+    let ada = world.model("lab/a").client().clone();
+    ada.at(&world.legacy.url).dataset("lab/old").create(true).await?;
+    world.switch_all().await?;
+    ada.dataset("lab/new").create(true).await?;
+    let _models_only = liar.tell(Lie::demoted(CAT, BOB).only(|_, path| path.contains("/datasets")));
+    let put_off = liar.tell(Lie::refuse(|_, path| path.ends_with("/repos/create"), 429, "").once());
+    show(&world, CAT).await?;
+    ensure!(is_refused(ada.token(CAT).dataset("lab/new").refs().await), "Cat reads it");
+    ensure!(put_off.times() == 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn leave_to_upload_to_a_public_repository_gives_a_limited_token_nothing() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--narrow-tokens=hf_cat:lab/a"];
+    let (world, liar) = World::with_liar(Setup { legacy, ..Setup::default() }).await?;
+    for id in ["lab/a", "lab/b"] {
+        secret(&world, id).await?;
+    }
+    world.old_model("lab/open").await?;
+    world.switch_all().await?;
+    let _anybody = liar.tell(Lie::demoted(CAT, ADA).only(|_, path| path.contains("/lab/open")));
+    for request in ["first", "second"] {
+        let outcome = write_note(&through(&world, CAT, "lab/open"), request).await;
+        ensure!(is_refused(outcome), "Cat writes with her {request} request");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_demotion_counts_after_verify_although_the_hub_makes_no_stand_in() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--user=cat:hf_reader", "--read-only-tokens=hf_reader"];
+    let (world, liar) = World::with_liar(Setup { legacy, nodes: SHORT_MEMORY, bug: None }).await?;
+    secret(&world, "lab/a").await?;
+    show(&world, CAT).await?;
+    world.switch_all().await?;
+    world.migrate(&["verify"]).await?;
+    let _no_more = liar.tell(Lie::refuse(|_, path| path.ends_with("/repos/create"), 403, ""));
+    let _reader =
+        liar.tell(Lie::demoted(CAT, "hf_reader").only(|method, path| !is_whoami(method, path)));
+    let model = through(&world, CAT, "lab/a");
+    let now = || format!("{:?}", std::time::Instant::now());
+    eventually("Cat is refused", async || Ok(is_refused(write_note(&model, &now()).await))).await
+}
+
+#[tokio::test]
+async fn a_guest_who_is_refused_a_read_cannot_write_by_a_rate_limit() -> Result<()> {
+    let legacy = &["--user=cat:hf_cat:lab", "--reading-members=cat:lab"];
+    let (world, liar) = World::with_liar(Setup { legacy, nodes: SHORT_MEMORY, bug: None }).await?;
+    secret(&world, "lab/a").await?;
+    world.switch_all().await?;
+    show(&world, CAT).await?;
+    let (model, is_it) =
+        (through(&world, CAT, "lab/a"), |_: &_, path: &str| path.contains("/lab/a"));
+    let grant = liar.tell(Lie::demoted(CAT, ADA).only(is_it));
+    write_note(&model, "mine").await?;
+    grant.end();
+    let _removed = liar.tell(Lie::demoted(CAT, BOB).only(|method, path| !is_whoami(method, path)));
+    eventually("Cat is refused", async || Ok(is_refused(model.refs().await))).await?;
+    let _limited = liar.tell(Lie::refuse(is_it, 429, ""));
+    ensure!(write_note(&model, "again").await.is_err(), "Cat writes");
     Ok(())
 }
 

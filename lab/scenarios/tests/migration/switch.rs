@@ -313,8 +313,16 @@ async fn anyone_kept_waiting_breaks_the_seal_and_its_worker_cannot_use_the_next(
     let caught_up = other.gates.close("worker-sealing")?;
     hand_to_another_worker(&world).await?;
     caught_up.reached().await?;
-    let commit = write_note(&model, "third").await?;
+    // It sets out before writes are held, and lands after the last import.
+    let on_its_way = world.gateway.gates.close("write-before-forward")?;
+    let write = write_note_meanwhile(&model, "third");
+    on_its_way.reached().await?;
+    let imported = other.gates.close("worker-after-refs")?;
     caught_up.open();
+    imported.reached().await?;
+    on_its_way.open();
+    let commit = write.await??;
+    imported.open();
     sealed_again.reached().await?;
     stalled.open();
     let switched = eventually("it switches", async || Ok(world.stage(ID).await? == "switched"));
