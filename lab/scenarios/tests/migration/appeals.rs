@@ -384,7 +384,8 @@ async fn a_demotion_counts_after_verify_although_the_hub_makes_no_stand_in() -> 
 #[tokio::test]
 async fn a_guest_who_is_refused_a_read_cannot_write_by_a_rate_limit() -> Result<()> {
     let legacy = &["--user=cat:hf_cat:lab", "--reading-members=cat:lab"];
-    let (world, liar) = World::with_liar(Setup { legacy, nodes: SHORT_MEMORY, bug: None }).await?;
+    let nodes = &["--legacy-token-lifetime=2s", "--legacy-token-grace=10m"];
+    let (world, liar) = World::with_liar(Setup { legacy, nodes, bug: None }).await?;
     secret(&world, "lab/a").await?;
     world.switch_all().await?;
     show(&world, CAT).await?;
@@ -395,7 +396,7 @@ async fn a_guest_who_is_refused_a_read_cannot_write_by_a_rate_limit() -> Result<
     grant.end();
     let _removed = liar.tell(Lie::demoted(CAT, BOB).only(|method, path| !is_whoami(method, path)));
     eventually("Cat is refused", async || Ok(is_refused(model.refs().await))).await?;
-    let _limited = liar.tell(Lie::refuse(is_it, 429, ""));
+    let _limited = liar.tell(Lie::refuse(|_, _| true, 429, ""));
     ensure!(write_note(&model, "again").await.is_err(), "Cat writes");
     Ok(())
 }

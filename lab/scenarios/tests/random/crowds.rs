@@ -3,6 +3,7 @@
 //! Nothing may hang, work must go on, and all must recover once the crowd has gone.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -26,6 +27,7 @@ const LOAD: Duration = Duration::from_secs(12);
 /// The disks need about a second for any one request.
 const LONGEST_LULL: Duration = Duration::from_secs(20);
 const CODE: &str = "ada/code";
+const SMALL_PARTS: &str = "--upload-part-size=1MiB";
 
 /// Each is given in half of the runs, since one limit can shield the next.
 const LEAST: [&str; 7] = [
@@ -33,7 +35,7 @@ const LEAST: [&str; 7] = [
     "--read-depth=256KiB",
     "--read-ahead=256KiB",
     "--upload-memory=1MiB",
-    "--upload-part-size=1MiB",
+    SMALL_PARTS,
     "--request-memory=16MiB",
     "--cache-disk=4MiB",
 ];
@@ -105,11 +107,32 @@ impl Crowd {
         Ok(())
     }
 
-    async fn until_work_stands_still(&self) {
+    /// Files that go in parts take turns, and so end together. With those, each new pack on the disks is work too.
+    async fn until_work_stands_still(&self, disks_with_parts: Option<&DiskServers>) {
+        let mut most_packs = 0;
         while self.last_answer.lock().elapsed() < LONGEST_LULL {
             tokio::time::sleep(Duration::from_secs(1)).await;
+            let packs = disks_with_parts
+                .map_or(0, |disks| pack_files(disks).map_or(0, |it| it.concat().len()));
+            if packs > most_packs {
+                (most_packs, *self.last_answer.lock()) = (packs, Instant::now());
+            }
         }
     }
+}
+
+/// Those of each disk, as its server sees it.
+fn pack_files(disks: &DiskServers) -> Result<Vec<Vec<PathBuf>>> {
+    let mut found = vec![Vec::new(); disks.servers.len()];
+    for (number, server) in disks.servers.iter().enumerate() {
+        let disk = format!("/proc/{}/root{}", server.pid(), disks.disk(number).display());
+        for volume in fs::read_dir(format!("{disk}/volumes"))? {
+            for file in fs::read_dir(volume?.path())? {
+                found[number].push(file?.path());
+            }
+        }
+    }
+    Ok(found)
 }
 
 /// Once the store says that no volume is short, three disks have the start and the end of each of these files.
@@ -119,14 +142,9 @@ async fn ensure_three_copies(node: &Node, disks: &DiskServers, files: &[Saved]) 
         Ok(list["short_of_copies"] == 0 && list["moving"] == 0)
     })
     .await?;
-    let mut held = vec![Vec::new(); disks.servers.len()];
-    for (number, server) in disks.servers.iter().enumerate() {
-        let disk = format!("/proc/{}/root{}", server.pid(), disks.disk(number).display());
-        for volume in fs::read_dir(format!("{disk}/volumes"))? {
-            for file in fs::read_dir(volume?.path())? {
-                held[number].extend(fs::read(file?.path())?);
-            }
-        }
+    let mut held = Vec::new();
+    for files in pack_files(disks)? {
+        held.push(files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?.concat());
     }
     for bytes in files.iter().map(|file| bytes(file.1)) {
         for sample in [&bytes[..16], &bytes[bytes.len() - 16..]] {
@@ -172,7 +190,7 @@ async fn overload(mut dice: StdRng, disks_can_fill: bool) -> Result<()> {
     let clients = (0..CLIENTS).map(|number| crowd.client(number, StdRng::from_rng(&mut dice)));
     tokio::select! {
         outcome = try_join_all(clients) => outcome.with_context(|| format!("with {least:?}"))?,
-        () = crowd.until_work_stands_still() => bail!("work stands still, with {least:?}"),
+        () = crowd.until_work_stands_still(least.contains(&SMALL_PARTS).then_some(&disks)) => bail!("work stands still, with {least:?}"),
     };
     let (saved, put_off) = (crowd.saved.lock().len(), crowd.put_off.load(Ordering::Relaxed));
     ensure!(saved > put_off, "{saved} pushes were saved and {put_off} put off, with {least:?}");
