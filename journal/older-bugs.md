@@ -46,6 +46,19 @@ None of these was timed alone.
 - On a slow hub, a switch holds writes for up to 100 s. A read that cannot be compared with the import can wait 8 s, so the bound of one second is not absolute.
 - A public repository that is routinely overwritten and squashed is private after a restore.
 
+## Runs
+
+| Run | Commit | Result |
+|---|---|---|
+| The suite, at a load of up to 100 | `33357318` | 2 of 3,396 failed: a field that the admin API's specification lacked, and a planted bug that was no longer caught. |
+| The suite | `786d77cb` | ruff refused a long line. |
+| The suite | The next commit | 2 of 3,450 failed. One test made a public repository under a private one's old name, and now makes it private and publishes it. The other was [the crowd](random-tests.md#what-we-got-wrong). |
+| All 393 scripts | `1362ed58` | 389 held. Two need llama.cpp or Ollama, and `dead_gateway_stale_cache` has no fix. `held_overtaken_leftovers` fails, and holds in [its adapted form](fixes-after-0.4.md#tests-and-scripts-that-changed). |
+| A store of 0.4, upgraded and restored, embedded and rolling on etcd | `1362ed58` | All 629 answers were the same. |
+| The recorder, embedded, seed 7702: `pushes`, `undeletes` and `newcomers` | `1362ed58` | No new breach in 33,299 requests. 42 purges were refused before their switch. |
+| The recorder: `guards`, seeds 2, 3 and 5; `restores`, seed 3; `disasters`, seed 4 | `28b947a4` | The first two runs of `guards` failed, since they expected a restore to pause a migration that had been verified. The act now restores first. The rest passed. |
+| The recorder, all 36 embedded acts and 25 on own disks | `2f33f88e` | `load` found a listing that omits a file, and `keepers` did too little. |
+
 ## Tests that changed
 
 - In the simulation, `BUG_SWITCH_ON_STATE` also turns quiet seals off. The import before such a seal hid it, and the search for it timed out. We first did so in the scenario too, which a second reader found looser, so that one now aims past the import.

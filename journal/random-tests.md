@@ -21,7 +21,7 @@ Attributes are compared with `git check-attr` in `crates/git/tests/git/attribute
 - **Five of the life's first failures were the laboratory hub's.** It adds no LFS rule for a new path, resets modes, and has no route for visibility. Those steps now wait for the switch, so the test says nothing of them before it.
 - **The crowd first passed on 0.4.** With little memory for uploads, the queue at the disks never forms. One limit shields the next, so each is now drawn apart.
 - **A slow link is not a slow disk.** We first slowed the disks with a relay that queues 2 MiB for each connection. Then 50 uploads finished none in 30 s, on both builds. Probes probably wait in that queue until the disk counts as silent. We did not trace it, and it is a known issue.
-- **Whole pushes are too coarse a measure of steady work.** The crowd failed once in the suite, with the least memory and parts of 1 MiB: no push ended for 20 s. In three traced runs the disks took about 1.6 packs a second throughout, while the last pushes took turns with their parts and ended together, with gaps of up to 15 s. With small parts, a new pack now counts as work too. That is looser there, since wasted packs count, and one of 0.4's two failures was that seed.
+- **Whole pushes are too coarse a measure of steady work.** The crowd failed once in the suite, with the least memory and parts of 1 MiB: no push ended for 20 s. In three traced runs the disks took about 1.6 packs a second throughout, while the last pushes took turns with their parts and ended together, with gaps of up to 15 s. With small parts, a new pack now counts as work too. A second reader found that looser, since packs that are written again would count, and one of 0.4's two failures was that seed. So the test also bounds what the disks hold, at four times the bytes that were offered. They held 2.6 to 2.9 times as much. It still does not see each part's acknowledgement, which the reader asked for too.
 - **Counting each file on the disks was too strict.** A refused write leaves a stray copy. The test looks for the bytes of acknowledged files.
 
 ## What a life does not check

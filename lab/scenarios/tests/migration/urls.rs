@@ -197,7 +197,10 @@ async fn a_name_that_is_used_again_revives_no_url() -> Result<()> {
         for (second, third) in [("lab/shown", "bob/one"), ("lab/shut", "bob/two")] {
             rename(lab_cluster::ADMIN_TOKEN, second, third).await?;
             if !is_the_first_name {
-                ada.model(second).create(false).await?;
+                // A private repository's old name can be taken only privately at first.
+                ada.model(second).create(true).await?;
+                let show = ada.request(Method::PUT, &ada.model(second).api("settings"));
+                show.json(&json!({ "private": false })).send().await?.error_for_status()?;
             }
         }
         ensure_status(&world.gateway.url, &urls, 403).await?;

@@ -49,6 +49,8 @@ struct Crowd {
     saved: Mutex<Vec<Saved>>,
     /// The pushes that were told to try again, or whose connection timed out in the queue.
     put_off: AtomicUsize,
+    /// The bytes of all pushes that were begun.
+    offered: AtomicUsize,
     /// When a request last ended as it should.
     last_answer: Mutex<Instant>,
 }
@@ -63,6 +65,7 @@ impl Crowd {
     }
 
     async fn push(&self, number: u64, seed: u64, protocol: Protocol) -> Result<()> {
+        self.offered.fetch_add(bytes(seed).len(), Ordering::Relaxed);
         match self.model(number).push(protocol, "main", &seed.to_string(), bytes(seed)).await {
             Ok(_) => self.saved.lock().push((number, seed)),
             Err(error) if self.disks_can_fill && error.status() == Some(507) => {}
@@ -180,8 +183,9 @@ async fn overload(mut dice: StdRng, disks_can_fill: bool) -> Result<()> {
     let sources = Vec::from_iter((0..40).map(|seed| (seed.to_string(), noise(seed, 20_000))));
     let edits = sources.iter().map(|(path, bytes)| Edit::Inline(path, bytes));
     code.commit("main", &Vec::from_iter(edits)).await?;
-    let (saved, put_off) = Default::default();
-    let crowd = Crowd { node, disks_can_fill, saved, put_off, last_answer: Instant::now().into() };
+    let (saved, put_off, offered) = Default::default();
+    let crowd =
+        Crowd { node, disks_can_fill, saved, put_off, offered, last_answer: Instant::now().into() };
     for number in 0..4 {
         crowd.model(number).create(false).await?;
         crowd.push(number, number, Protocol::WholeFile).await?;
@@ -194,6 +198,12 @@ async fn overload(mut dice: StdRng, disks_can_fill: bool) -> Result<()> {
     };
     let (saved, put_off) = (crowd.saved.lock().len(), crowd.put_off.load(Ordering::Relaxed));
     ensure!(saved > put_off, "{saved} pushes were saved and {put_off} put off, with {least:?}");
+    // Packs that are written again and again are no work.
+    let sizes = pack_files(&disks)?.concat().into_iter().filter_map(|it| it.metadata().ok());
+    let (stored, offered) =
+        (sizes.map(|it| it.len() as usize).sum::<usize>(), crowd.offered.load(Ordering::Relaxed));
+    eprintln!("the disks have {stored} bytes of {offered} that were offered");
+    ensure!(stored <= 4 * offered, "three copies of {offered} bytes take {stored}, with {least:?}");
 
     // Half of it is deleted, which must make room again.
     for number in [0, 1] {
