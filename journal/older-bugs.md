@@ -34,6 +34,7 @@ An argument is not an attempt. Those of the fourth row are in each bug's page, a
 
 **Of the 34 finds in these fixes, 27 were our own doing,** although [we knew the three usual causes](fixes-after-0.4.md#what-the-tests-found). Ten were new holes in rights. They came from taking the hub's yes to one narrow question for a yes to everything.
 The last fixes, of rights and of all the other finds, have had no test but their own. By these figures they have bugs.
+Of all 53 scripts, 51 hold. `listing_omits_a_file_that_reaches_the_hub_meanwhile` and `restore_serves_a_secret_whose_tag_went_after_the_squash` are open for lack of time.
 
 An export of one sparse file of 200 GB, with each side killed once, took 314 s and 39 MB of memory. It resumes by file, and not by part.
 
